@@ -7,7 +7,7 @@ from setuptools import Extension, setup
 
 # These modules are imported only on processors that have the instructions.
 X86_FLAGS = {
-    "_lanes8": ["-mavx2", "-mfma"],
+    "_lanes8": ["-mavx2", "-mfma", "-mf16c"],
     "_lanes16": ["-mavx512f", "-mavx512bw", "-mavx512dq", "-mavx512vl", "-mfma"],
 }
 

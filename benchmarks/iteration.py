@@ -2,8 +2,8 @@
 
     python -m benchmarks.iteration 1024 --exact
 
-All planes take turns, without a gate, so the figures don't depend on a scan.
-Each is the median of some iterations, in milliseconds.
+The first is an incremental one. With `--turns` all planes take them, without a gate, so no figure
+depends on a scan. Each is the median of some iterations, in milliseconds.
 """
 
 import os
@@ -23,10 +23,13 @@ from nearhit.cache.policy.rounding import WHOLE
 from nearhit.cache.turns.ungated import strict_turns
 from nearhit.engine.backend import Step
 from nearhit.engine.budget import Budget
+from nearhit.engine.incremental import IncrementalSolve, stiff_planes
 from nearhit.engine.store import BandStore
 from nearhit.lamino.geometry import Geometry, make_geometry
 from nearhit.lamino.solver.momentum import momentum
 from nearhit.team.alone import Alone
+
+_AFTER_REFRESHES = 46
 
 
 def prepared(geometry: Geometry, cached: bool) -> tuple[CpuBackend, Step]:
@@ -65,6 +68,21 @@ def time_exact(geometry: Geometry, repeats: int) -> None:
         report("exact", backend, iterate, repeats)
 
 
+def time_incremental(geometry: Geometry, repeats: int) -> None:
+    backend, step = prepared(geometry, cached=True)
+    solve = IncrementalSolve(backend.incremental(0, step, stiff_planes(geometry)), 1)
+
+    def iterate(done: int, from_zero: bool = False) -> None:
+        solve.step(_AFTER_REFRESHES + done, 1.0, from_zero)
+        solve.judge(solve.measure(), _AFTER_REFRESHES + done + 1, 0)
+
+    with closing(backend):
+        iterate(-1, from_zero=True)
+        iterate(0)
+        report("incremental", backend, iterate, repeats)
+        assert solve.counts.near_misses == repeats
+
+
 def time_cached(geometry: Geometry, repeats: int) -> None:
     backend, step = prepared(geometry, cached=True)
     passes = backend.cached(0, step)
@@ -89,13 +107,16 @@ def main(
     size: int,
     slices: Annotated[int, typer.Option(help="By default a quarter of the size.")] = 0,
     exact: Annotated[bool, typer.Option(help="Also time an exact iteration.")] = False,
+    turns: Annotated[bool, typer.Option(help="Also time one in which half hit.")] = False,
     repeats: int = 5,
 ) -> None:
     threadpool_limits(1)
     angles = np.arange(size) * 2 * np.pi / size
     geometry = make_geometry(angles, 20, size, size, slices=slices or size // 4, weighting=0.5)
     print(f"{size}²x{geometry.nz}, {geometry.convolved_planes} planes")
-    time_cached(geometry, repeats)
+    time_incremental(geometry, repeats)
+    if turns:
+        time_cached(geometry, repeats)
     if exact:
         time_exact(geometry, repeats)
 

@@ -4,8 +4,9 @@
 
 Each seed draws the dose and the beads' density. The features have 300 millionths of the plate's
 density. Each scan is solved in this process: exactly, and through the cache on each route.
-`whole` is that of one machine, `rounded` that between machines, `offloaded` that on a disk, and
-`resumed` is `rounded` with the entries lost twice. Fails if a feature is over 10% off.
+`incremental` is one machine's default, `whole` its `--cache on`, `rounded` the route between
+machines, `offloaded` that on a disk, and `resumed` is `rounded` with the entries lost twice.
+Fails if a feature is over 10% off.
 """
 
 import argparse
@@ -30,7 +31,7 @@ KINDS = {
     "large": {"size": 512, "angles": 256, "slices": 128},
     "huge": {"size": 1024, "angles": 384, "slices": 256},
 }
-ROUTES = ("whole", "rounded", "offloaded", "resumed")
+ROUTES = ("whole", "rounded", "incremental", "offloaded", "resumed")
 _USUAL_COUNTS = ("small=400", "deep=120", "cube=60")
 _CONTRAST = 3e-4
 _RESUMED_AFTER = (23, 50)  # iterations
@@ -43,7 +44,7 @@ def plate(kind: str, seed: int) -> Case:
 
 
 def on_route(trial: Trial, route: str, cores: int = 1) -> Outcome:
-    problem, memory = trial.problem(), None
+    problem, memory = trial.problem(auto=route == "incremental"), None
     if route == "offloaded":
         memory = MemoryNeeds.of(trial.geometry, 1, cores).least_memory
     streamed = route in ("rounded", "resumed")
@@ -75,7 +76,7 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("counts", nargs="*", default=_USUAL_COUNTS, help=f"of {', '.join(KINDS)}")
     parser.add_argument("--seed", type=int, default=0, help="of each kind's first scan")
-    parser.add_argument("--routes", nargs="+", choices=ROUTES, default=list(ROUTES[:2]))
+    parser.add_argument("--routes", nargs="+", choices=ROUTES, default=list(ROUTES[:3]))
     parser.add_argument("--at-once", type=int, help="scans; by default one for each core")
     parser.add_argument("--cores", type=int, default=1, help="for each scan")
     parser.add_argument("--contrast", type=float, default=_CONTRAST, help="of the features")

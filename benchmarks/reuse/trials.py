@@ -147,9 +147,11 @@ class Trial:
         hits = float(np.mean(stats["streams"][0]["hits"]))
         return self.judge(volume, hits, seconds), stats
 
-    def problem(self, tolerance: float | None = DEFAULT_TOLERANCE) -> Problem:
+    def problem(self, tolerance: float | None = DEFAULT_TOLERANCE, auto: bool = False) -> Problem:
+        """With `auto`, one machine takes increments in place of hits, as it does by default."""
         case = self.case
-        return Problem(self.geometry, (case.tv,), case.iterations, case.nonnegative, tolerance)
+        settings = (case.tv,), case.iterations, case.nonnegative, tolerance, auto
+        return Problem(self.geometry, *settings)
 
     def in_recon(
         self, tolerance: float | None = DEFAULT_TOLERANCE, **options: Any

@@ -13,6 +13,7 @@ from nearhit.lamino.native.fft import Fft
 from nearhit.lamino.operators import spectra
 from nearhit.lamino.operators.linedft import LineDft
 from nearhit.lamino.operators.planes import Planes, from_pieces, piece_width, to_pieces
+from nearhit.lamino.operators.realdft import HalfPlanes, half_port
 from nearhit.lamino.operators.ztransform import ZTransform
 from nearhit.lamino.scratch import scratch
 from nearhit.parallel import parallel_map
@@ -131,6 +132,42 @@ def test_z_transform(tilt, nz, n):
     expected = rows - 0.3 * (adjoint - data_term)
     z.descend(planes, data_term, rows, 0.3)
     assert_close(rows, expected, 2e-6)
+
+
+@pytest.mark.parametrize(("tilt", "n"), [(20, 32), (20, 70), (0, 200), (20, 384)])
+def test_a_step_goes_through_the_whole_operator_in_half_floats(tilt, n):
+    geometry = make_geometry(np.arange(40) * np.pi / 20, tilt, 12, n, slices=7)
+    z, operator, every = ZTransform(geometry), Planes(geometry), np.arange(geometry.planes)
+    rows = np.random.default_rng(n).standard_normal((n, 7, n)).astype(np.float16)
+    whole, kernel = np.empty((len(every), n, 2, n), "f"), np.empty(operator.kernel_shape, "f")
+    halves = scratch("test", whole.shape)
+    halves[...] = np.nan
+    z.forward(rows.astype(np.float32), every, whole)
+    z.forward(rows, every, HalfPlanes(halves, 2, np.full(len(every), 8)))
+    assert_close(halves[:2], 8 * whole[:2], 1e-6)
+    for p in every:
+        operator.kernel(p, kernel)
+        operator.apply(kernel, whole[p])
+        if p < 2:
+            operator.apply(kernel, halves[p])
+        else:
+            operator.convolve(kernel, (half_port(halves[p]), half_port(halves[p], 1 / 4)))
+    expected, found = np.empty((2, *rows.shape), np.float32)
+    z.adjoint(whole, expected)
+    z.adjoint(HalfPlanes(halves, 2, np.where(every < 2, 1 / 8, 1 / 2)), found)
+    assert_close(found, expected, 1e-3)
+
+
+def test_half_floats_are_rounded_as_by_numpy():
+    values = np.arange(1 << 16, dtype=np.uint16).view(np.float16)
+    values = values[np.isfinite(values)].astype(np.float32)
+    values = np.r_[values, (values[1:] + values[:-1]) / 2, 0, values * 0.9997].astype(np.float32)
+    values, plane = values.reshape(1, -1, 128), np.empty((len(values) // 128, 2, 64), np.float32)
+    codes = Codes(values.view(np.uint8), 128, WHOLE)
+    pass_rows(values, codes.reader(), half_port(plane, 1.0), write=False)
+    np.testing.assert_array_equal(plane[:, 0].view(np.float16), values[0].astype(np.float16))
+    pass_rows(found := np.empty_like(values), codes.reader(), half_port(plane), write=True)
+    np.testing.assert_array_equal(found, values.astype(np.float16))
 
 
 def test_lines_of_any_length_are_transformed_as_by_numpy():

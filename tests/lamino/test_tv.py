@@ -7,6 +7,7 @@ import pytest
 from nearhit.backends.cpu import tv
 from nearhit.backends.host.state import State, in_memory
 from nearhit.cache.keys.key import Sketch
+from nearhit.lamino.scratch import scratch
 from nearhit.lamino.solver.momentum import momentum
 from tests.engine.states import contents, plain_prox
 
@@ -57,6 +58,23 @@ def test_result_does_not_depend_on_blocks_or_threads(cuts, threads, monkeypatch)
                 first = end
     for found, expected in zip(contents(split), contents(whole), strict=True):
         np.testing.assert_array_equal(found, expected)
+
+
+@pytest.mark.parametrize("shape", [*SHAPES, (70, 67, 22)])
+def test_it_can_take_the_gradient_step_and_leave_its_own(shape, monkeypatch):
+    monkeypatch.setattr(tv, "_LEAST_VOXELS", 1)
+    state, expected, settings = random_state(shape), random_state(shape), (0.2, 0.7, True)
+    gradient, start = np.random.default_rng(1).standard_normal(shape, "f"), state.ahead.copy()
+    room = scratch("test", (*shape[:2], 288), np.float16)
+    room[...], steps = 7, room[..., : shape[2]]
+    with ThreadPoolExecutor(6) as pool:
+        step(state, *settings, pool, tv.Descent(gradient, 0.5, steps, 4.0))
+    expected.ahead -= gradient / 2
+    step(expected, *settings)
+    for found, wanted in zip(contents(state), contents(expected), strict=True):
+        np.testing.assert_array_equal(found, wanted)
+    np.testing.assert_array_equal(steps, (4 * (state.ahead - start)).astype(np.float16))
+    assert (room[..., shape[2] :] == 7).all()
 
 
 def test_slabs_that_run_side_by_side_show_each_line_to_their_own_reader(monkeypatch):

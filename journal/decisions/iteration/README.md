@@ -13,6 +13,7 @@
 | [final-figures-on-machines](final-figures-on-machines.md) | What 16 and 64 machines say of the finished engine, and the limits that stop its targets | 0.4.0 | stands |
 | [halos](halos.md) | Neighbours swap one rounded row | 0.1.0 | Replaced: Its detours, by [one-path](one-path.md). Its widths, by [on-many-machines](on-many-machines.md) |
 | [hits-left-in-place](hits-left-in-place.md) | Verify a result where it lies, and don't copy it | 0.1.0 | Replaced: In `recon`, by [small-state](small-state.md). It stands for users' split operators |
+| [incremental-gradient](incremental-gradient.md) | One machine keeps its gradient and convolves only steps, in half floats, in place of hits and a race against the clock | 0.6.0 | stands |
 | [near-misses](near-misses.md) | A miss travels as a few bits of difference | 0.1.0 | Replaced: Its routes, by [one-path](one-path.md) |
 | [on-many-machines](on-many-machines.md) | On 16 to 441 machines, send fewer bytes and drop slow machines together | 0.4.0 | stands |
 | [one-path](one-path.md) | Two routes over one table, one codec and one exchange | 0.2.0 | stands |

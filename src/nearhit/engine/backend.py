@@ -68,6 +68,22 @@ class ExactPasses(Protocol):
         """After `done` steps: descend by `shortening` times the size, then TV and momentum."""
 
 
+class IncrementalPasses(Protocol):
+    """The passes of one solve that keeps its gradient, and the last step of `ahead`."""
+
+    def convolve(self) -> None:
+        """As in `ExactPasses`. The coming step sets the gradient from the results."""
+
+    def convolve_step(self, gain: float) -> None:
+        """The same on the kept step, whose norm times `gain` fits a half float.
+
+        The coming step adds the results to the gradient.
+        """
+
+    def step(self, done: int, shortening: float, scale: float) -> Sums:
+        """As in `ExactPasses`. It keeps the step of `ahead`, times `scale`, in half floats."""
+
+
 class CachedPasses(Protocol):
     """The passes of one solve that keeps entries, and computes only the planes of its plans."""
 
@@ -122,6 +138,10 @@ class Backend(Protocol):
     def lipschitz(self) -> float:
         """An estimate of the normal operator's norm."""
 
+    @property
+    def has_near_planes(self) -> bool:
+        """Whether they stay in one machine's memory, and cross no link, bus or disk."""
+
     def allocate(self, solves: int) -> None:
         """Make the data term and so many states, all zero. It is called once, first."""
 
@@ -130,6 +150,9 @@ class Backend(Protocol):
 
     def exact(self, solve: int, step: Step) -> ExactPasses:
         """The passes over the state with this number."""
+
+    def incremental(self, solve: int, step: Step, stiff: int) -> IncrementalPasses:
+        """The same, if it `has_near_planes`. The first `stiff` planes keep single precision."""
 
     def cached(self, solve: int, step: Step) -> CachedPasses:
         """The same, with new entries."""

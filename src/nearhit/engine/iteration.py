@@ -8,10 +8,10 @@ from contextlib import contextmanager
 import msgspec
 import numpy as np
 
-from nearhit.engine import step_size
+from nearhit.engine import payoff, step_size
 from nearhit.engine.backend import Backend, Start, Step, Sums
 from nearhit.engine.exact import ExactSolve
-from nearhit.engine.payoff import Race
+from nearhit.engine.incremental import IncrementalSolve, stiff_planes
 from nearhit.engine.problem import Problem
 from nearhit.engine.reuse import CachedSolve
 from nearhit.engine.tally import Tally
@@ -23,6 +23,8 @@ from nearhit.team.base import Team
 
 Refill = Callable[[], None]
 """Fills a part of the data term that was not measured again, from the first solve's volume."""
+
+Solve = ExactSolve | IncrementalSolve | CachedSolve
 
 _TURNS = 3
 """In a row. A thin plate or a reused result can turn a step back too, but that passes."""
@@ -44,13 +46,11 @@ class Engine:
         """The iterations so far, discarded ones included."""
         self.tally = Tally()
         """Without this engine's lookups, which `figures` adds."""
-        self.solves: list[ExactSolve | CachedSolve] = []
+        self.solves: list[Solve] = []
         self._counted = Tally()  # by solves that have been given up
         self._start: Start | None = None
         self._turns = 0  # the steps in a row that have turned back
         self._is_judged = False
-        self._race = Race()
-        self._lap: tuple[float, bool] | None = None  # the last iteration's, for the race
 
     @property
     def last_iteration(self) -> int:
@@ -118,14 +118,13 @@ class Engine:
         done = self.iteration - tally.discarded
         mine = self._step(done)
         self.iteration += 1
-        sums, votes = self._agree(mine, [self._lap[0] if self._lap else 0.0, *vote()], done + 1)
+        sums, votes = self._agree(mine, vote(), done + 1)
         if not np.isfinite(sums).all():
             raise NearhitError(f"the volume stopped being finite in iteration {self.iteration}")
         tally.change.append(math.sqrt(sums[0].change / sums[0].size) if sums[0].size else 0.0)
         self._check_step_size(sums, is_first=not done)
         tally.iteration_seconds.append(time.perf_counter() - began)
-        self._watch_payoff(float(votes[0]))
-        return votes[1:]
+        return votes
 
     def wind_down(self) -> bool:
         """Have the next step send no planes ahead. Could it `stop` now without wasting any?"""
@@ -153,11 +152,16 @@ class Engine:
         """Of this engine's own lookups."""
         return self._count(Tally(), self._counted).hit_rate
 
-    def _new_solve(self, number: int) -> ExactSolve | CachedSolve:
-        step = self._step_for(self._weights[number])
-        if self.problem.tolerance is None or self.tally.left_cache:
-            return ExactSolve(self.backend.exact(number, step))
-        return CachedSolve(self.problem, self._survey, self.backend, self.team, number, step)
+    def _new_solve(self, number: int) -> Solve:
+        """On planes that stay in memory, hits cost more than they save."""
+        problem, backend, step = self.problem, self.backend, self._step_for(self._weights[number])
+        if problem.tolerance is not None and not self.tally.left_cache:
+            if not (problem.cache_must_pay and backend.has_near_planes):
+                return CachedSolve(problem, self._survey, backend, self.team, number, step)
+            if payoff.gains_from_increments(problem, self._survey):
+                passes = backend.incremental(number, step, stiff_planes(problem.geometry))
+                return IncrementalSolve(passes, problem.geometry.convolved_planes)
+        return ExactSolve(backend.exact(number, step))
 
     def _step_for(self, tv_weight: float) -> Step:
         problem, norm = self.problem, self.backend.lipschitz
@@ -192,23 +196,6 @@ class Engine:
                 solve.judge(each, done, self.problem.iterations)
         self._is_judged = True
         return others
-
-    def _watch_payoff(self, seconds: float) -> None:
-        """Leave the cache if it loses, given the nodes' total for the iteration before this one."""
-        cached = [solve for solve in self.solves if isinstance(solve, CachedSolve)]
-        if self.tally.left_cache and not cached:
-            self._counted.bypassed += len(self._weights) * self.problem.geometry.convolved_planes
-            self._counted.hits.append("0" * self.problem.geometry.convolved_planes)
-        if not (cached and self.problem.cache_must_pay):
-            self._lap = None
-            return
-        if self._lap:
-            self._race.note(seconds, self._lap[1])
-        has_used_entries = any(solve.has_used_entries for solve in cached)
-        self._lap = self.tally.iteration_seconds[-1], has_used_entries
-        if self._race.is_lost and not self.is_done:
-            self.stop()
-            self.tally.left_cache = True
 
     def _check_step_size(self, sums: list[Sums], is_first: bool) -> None:
         """Restart with a measured step, if the angles or the summed `sums` call for it."""
@@ -257,13 +244,13 @@ class Engine:
         tally = self._count(earlier, self._counted)
         tally.hits = earlier.hits + self._counted.hits
         tally.audits = earlier.audits + self._counted.audits
-        if self.solves and isinstance(first := self.solves[0], CachedSolve):
+        if self.solves and not isinstance(first := self.solves[0], ExactSolve):
             tally.hits += first.hits
             tally.audits += first.audits
         return tally
 
     def _count(self, *tallies: Tally) -> Tally:
         names = "lookups", "hits_local", "near_misses", "bypassed"
-        counts = [solve.counts for solve in self.solves if isinstance(solve, CachedSolve)]
+        counts = [solve.counts for solve in self.solves if not isinstance(solve, ExactSolve)]
         totals = {name: sum(getattr(each, name) for each in (*tallies, *counts)) for name in names}
         return msgspec.structs.replace(tallies[0], **totals)

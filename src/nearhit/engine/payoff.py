@@ -1,14 +1,14 @@
 """Whether a solve uses the cache: where that is unsafe, and where it doesn't pay.
 
-The problem alone rules out what is known not to pay. On the rest, a `Race` sees the real times.
+The problem alone decides, so no volume depends on a clock.
 """
 
 import os
-from statistics import median
 
 from msgspec.structs import replace
 
 from nearhit.engine import error_limits
+from nearhit.engine.incremental import stiff_planes
 from nearhit.engine.problem import Problem
 from nearhit.lamino.solver.survey import DEFAULT_TV_WEIGHT, Survey
 
@@ -18,13 +18,11 @@ _LEAST_WIDTH = 320
 """On a narrower grid with fewer voxels, planning an iteration takes longer than its hits save."""
 _LEAST_WIDTH_OVER_SOCKETS = 256
 _USUAL_SLICES = 64
-_LEAST_RESTING = 0.6
-"""The share of the planes that must be able to rest, for turns to pay on one machine."""
-_LEAST_EXACT_STEPS = 3
-_STARTING_STEPS = 2  # through the entries, before the first hit
-_LEAST_TIMED_STEPS = 5
-_MOST_STEPS_WITHOUT_HITS = 32
-_KEYS_SHARE = 0.03  # of the time of an exact step that measures them
+_MOST_STIFF = 0.5
+"""The share of the planes in single precision, beyond which increments gain too little."""
+_LEAST_EVENNESS = 0.25
+"""As a share of the detail. Beside dense markers, even a last bit moves the lighter parts."""
+_USUAL_ITERATIONS = 80  # a shorter solve does increments no harm
 
 
 def chosen(problem: Problem, survey: Survey, is_asked_for: bool, over_sockets: bool) -> Problem:
@@ -47,29 +45,12 @@ def has_strong_tv(problem: Problem) -> bool:
     return max(problem.tv_weights) > DEFAULT_TV_WEIGHT
 
 
-class Race:
-    """The times of a cached solve's exact steps, against those of its steps through the entries.
-
-    Every node must note the same figures. A solve whose planes are rounded takes no exact steps,
-    since one would cost several of its own, and so never loses.
-    """
-
-    def __init__(self) -> None:
-        self._exact: list[float] = []
-        self._cached: list[float] = []
-
-    def note(self, seconds: float, has_used_entries: bool) -> None:
-        (self._cached if has_used_entries else self._exact).append(seconds)
-
-    @property
-    def is_lost(self) -> bool:
-        """Whether the rest of the solve is better done without the cache."""
-        if not self._cached:
-            return len(self._exact) >= _MOST_STEPS_WITHOUT_HITS
-        timed = self._cached[_STARTING_STEPS:]
-        if len(timed) < _LEAST_TIMED_STEPS or len(self._exact) < _LEAST_EXACT_STEPS:
-            return False
-        return median(timed) > (1 - _KEYS_SHARE) * median(self._exact)
+def gains_from_increments(problem: Problem, survey: Survey) -> bool:
+    """Whether a solve whose planes stay in memory is incremental, rather than exact."""
+    g = problem.geometry
+    share = error_limits.share_of_detail(g, survey, _USUAL_ITERATIONS, DEFAULT_TV_WEIGHT)
+    is_thick = stiff_planes(g) <= _MOST_STIFF * g.convolved_planes
+    return is_thick and share >= _LEAST_EVENNESS and not g.offset_scan
 
 
 def _may_pay(problem: Problem, survey: Survey, over_sockets: bool) -> bool:
@@ -81,5 +62,4 @@ def _may_pay(problem: Problem, survey: Survey, over_sockets: bool) -> bool:
     voxels = geometry.n**2 * geometry.nz
     if geometry.n < width and voxels < width**2 * _USUAL_SLICES:
         return False
-    may_rest = error_limits.gate(problem, survey, max(problem.tv_weights)).may_rest
-    return over_sockets or bool(may_rest.mean() >= _LEAST_RESTING)
+    return over_sockets or gains_from_increments(problem, survey)

@@ -16,7 +16,7 @@ class Problem(msgspec.Struct, frozen=True):
     tolerance: float | None
     """None for the exact solve."""
     cache_must_pay: bool = False
-    """Whether the solve goes on exactly once the cache proves slower. See `payoff`."""
+    """Whether the solve does without hits where they cost more than they save. See `payoff`."""
 
     @property
     def direct(self) -> bool:

@@ -44,14 +44,11 @@ class CachedSolve:
             norm=backend.lipschitz * math.cos(g.tilt),
             allowance=error_limits.allowance(problem, survey, weight) if passes.rounds else None,
             cross_links=passes.crosses_links,
-            awaits_full_swing=problem.cache_must_pay,
         )
         self._team, self._timer, self._planes = team, backend.timer, g.convolved_planes
         self._more: Plan | None = None  # what the true keys add to the early plan
         self._early: Plan | None = None  # for the coming step; the last step was given it
         self._steps = self._steps_from_zero = self._near_misses = 0
-        self.has_used_entries = False
-        """Whether the last step did. Otherwise it was an exact one."""
 
     def step(self, done: int, shortening: float, from_zero: bool) -> Sums:
         """Take the step that follows `done` others. One `from_zero` has no input to look up."""
@@ -60,7 +57,6 @@ class CachedSolve:
         plans = self._compute_misses()
         self._steps, self._steps_from_zero = self._steps + 1, self._steps_from_zero + from_zero
         self._near_misses += sum(len(plan.missed) for plan in plans if plan.bits.inputs < WHOLE)
-        self.has_used_entries = any(plan.turn for plan in plans)
         self._early = self.planner.early
         return self.passes.step(done, shortening, self._early)
 

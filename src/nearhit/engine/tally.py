@@ -35,7 +35,7 @@ class Tally(msgspec.Struct):
     initial_dropped: bool = False
     """Whether it began from zeros, since they fit the scan better than its initial volume."""
     left_cache: bool = False
-    """Whether the solve has gone on exactly, since the cache did not pay."""
+    """Whether an earlier release went on exactly, since the cache did not pay."""
 
     @property
     def hit_rate(self) -> float:

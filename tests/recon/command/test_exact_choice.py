@@ -39,7 +39,7 @@ def says_so(run):
 )
 def test_a_job_that_cannot_gain_is_solved_exactly_unless_the_cache_is_on(size, bright, tmp_path):
     write(tmp_path, size, bright=bright)
-    run, exact = solve(tmp_path), solve(tmp_path, "exact.h5", cache="off")
+    run, exact = solve(tmp_path, slices=32), solve(tmp_path, "exact.h5", slices=32, cache="off")
     assert says_so(run) and not (run.cache or run.lookups or says_so(exact))
     assert np.array_equal(read(run.volumes[0]), read(exact.volumes[0]))
     asked = solve(tmp_path, "asked.h5", cache="on")
@@ -92,20 +92,18 @@ def test_such_a_volume_is_labelled_as_exact(name, tmp_path):
     [({}, None), ({"dose": 100}, None), ({"bright": 10_000}, "1G")],
     ids=["usual", "noisy", "markers over sockets"],
 )
-def test_other_jobs_keep_the_cache(scan, memory, tmp_path):
+def test_other_jobs_keep_the_cache(scan, memory, tmp_path, monkeypatch):
+    if memory:
+        monkeypatch.setenv(SOCKETS_ONLY_VARIABLE, "1")
     write(tmp_path, 320, **scan)
-    run = solve(tmp_path, memory=memory)
+    run = solve(tmp_path, memory=memory, slices=32)
     assert run.cache and run.lookups and not says_so(run)
 
 
-def test_a_short_job_is_solved_exactly_unless_the_cache_is_on(tmp_path):
+def test_a_short_job_takes_increments_too(tmp_path):
     write(tmp_path, 320)
-    run, asked = (
-        solve(tmp_path, iterations=4, tolerance=0.09),
-        solve(tmp_path, "b.h5", iterations=4, cache="on"),
-    )
-    assert says_so(run) and not run.cache
-    assert asked.cache and asked.lookups and not says_so(asked)
+    run = solve(tmp_path, slices=32, iterations=8)
+    assert run.near_misses == run.lookups > 0 and not says_so(run)
 
 
 @pytest.mark.parametrize(("tilt", "cache"), [(0, "on"), (20, "auto")])

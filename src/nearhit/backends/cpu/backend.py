@@ -7,6 +7,7 @@ import numpy as np
 
 from nearhit.backends.cpu import lanczos
 from nearhit.backends.cpu.fista import Fista
+from nearhit.backends.cpu.incremental import Incremental
 from nearhit.backends.cpu.misses import Misses
 from nearhit.backends.cpu.passes import Cached, Exact, Stepper
 from nearhit.backends.host.backend import HostBackend
@@ -31,6 +32,9 @@ class CpuBackend(HostBackend):
 
     def exact(self, solve: int, step: Step) -> Exact:
         return Exact(self._stepper(solve, step), self.store.is_on_disk and len(self.states) == 1)
+
+    def incremental(self, solve: int, step: Step, stiff: int) -> Incremental:
+        return Incremental(self._stepper(solve, step), stiff)
 
     def cached(self, solve: int, step: Step) -> Cached:
         budget, solves = self.store.budget, len(self.states)

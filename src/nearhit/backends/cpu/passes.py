@@ -70,7 +70,7 @@ def _make(misses: Misses, pool: Executor | None, band: Band) -> None:
     misses.make(band.rows, lambda _: band.state.lines(slice(None)), pool)
 
 
-def _results(local: NodeRows, used: Sequence[Misses], order: list[int]) -> Iterator[Any]:
+def results_of(local: NodeRows, used: Sequence[Misses], order: list[int]) -> Iterator[Any]:
     """For each band in turn, the sum of the answers that this step adds to it."""
     g, cuts = local.geometry, local.cuts
     stacks = [misses.answers.bands(read=True, write=False, order=order) for misses in used]
@@ -109,7 +109,7 @@ class Exact:
 
     def step(self, done: int, shortening: float) -> Sums:
         stepper, used, self._used = self._stepper, self._used, []
-        gradient = Gradient(partial(_results, stepper.local, used), stepper.data_term)
+        gradient = Gradient(partial(results_of, stepper.local, used), stepper.data_term)
         if self._follows:
             self._made = Misses(stepper.local, stepper.planes)
             self._made.begin_stack(stepper.local.store.budget.stack)
@@ -196,7 +196,7 @@ class Cached:
         self._has_total = True
 
         def bands(order: list[int]) -> Iterator[Any]:
-            yield from _results(local, used, order)
+            yield from results_of(local, used, order)
             update.check("the total of the planes' results")
 
         def adder(total: np.ndarray, first_row: int) -> object:
@@ -237,7 +237,7 @@ class Cached:
         """An exact step, which only measures the keys."""
         used, stepper = [self._whole] if self._whole else [], self._stepper
         self._whole, self._has_total, self._keys = None, False, []
-        gradient = Gradient(partial(_results, self._local, used), stepper.data_term)
+        gradient = Gradient(partial(results_of, self._local, used), stepper.data_term)
         return stepper.step(done, shortening, gradient, WHOLE, self)
 
     def _start_following(self) -> None:

@@ -6,7 +6,7 @@ from typing import Any, NamedTuple
 
 import numpy as np
 
-from nearhit.backends.cpu.tv import Front, Prox, Readers
+from nearhit.backends.cpu.tv import Descent, Front, Prox, Readers
 from nearhit.backends.host.state import State
 from nearhit.lamino.operators.ztransform import ZTransform
 from nearhit.lamino.scratch import scratch
@@ -26,6 +26,9 @@ class Gradient(NamedTuple):
     """The planes' size, if `bands` can give the same again in a later pass."""
     retire: Callable[[range], None] | None = None
     """Is told, before the step, which bands later passes may still ask for."""
+    descent: Descent | None = None
+    """Leaves the gradient step to TV. Its gradient is then set from the planes and the data term,
+    or without that has the planes added to it."""
 
 
 class Band(NamedTuple):
@@ -73,8 +76,11 @@ class Sweep:
         self._to_descend.remove(band.number)
         total = adder(band.total, band.rows.start) if adder and band.total is not None else None
         data = None if self.recipe.gradient.data_term is None else band.data_term
-        lines, size = band.state.lines(slice(None)), self.recipe.size
+        lines: Any = band.state.lines(slice(None))
+        size = self.recipe.size
         pool = self._pool_for(band)
+        if descent := self.recipe.gradient.descent:
+            lines, size = descent.gradient[band.rows], -1.0 if data is None else 0.0
         return lambda only: self._z.descend(planes, data, lines, size, total, pool, only)
 
     def descend(self, band: Band) -> Band:
@@ -90,8 +96,9 @@ class Sweep:
         next(self._planes, None)  # lets it finish
 
     def prox(self, band: Band) -> Prox:
-        _, _, weight, momentum, nonnegative = self.recipe
-        return Prox(band.state, weight, momentum, nonnegative, self._pool_for(band))
+        gradient, size, weight, momentum, nonnegative = self.recipe
+        descent = gradient.descent and gradient.descent.of_rows(band.rows)._replace(size=size)
+        return Prox(band.state, weight, momentum, nonnegative, self._pool_for(band), descent)
 
     def step(
         self, band: Band, later: Band | None, readers: Readers | None = None

@@ -48,8 +48,21 @@ class Front(NamedTuple):
     """The new dual along y, of the earlier band's last row."""
 
 
+class Descent(NamedTuple):
+    """The gradient step, for TV to take on its way. The arrays have the state's shape."""
+
+    gradient: np.ndarray
+    size: float
+    steps: np.ndarray
+    """Is given the change of `ahead`, times the `scale`, as half floats. Lines must be aligned."""
+    scale: float
+
+    def of_rows(self, rows: slice) -> "Descent":
+        return self._replace(gradient=self.gradient[rows], steps=self.steps[rows])
+
+
 class Prox:
-    """One step of a state, whose `ahead` must have had the gradient step already."""
+    """One step of a state. Without a `descent`, its `ahead` must have had the gradient step."""
 
     def __init__(
         self,
@@ -58,9 +71,10 @@ class Prox:
         momentum: float,
         nonnegative: bool,
         pool: Executor | None = None,
+        descent: Descent | None = None,
     ) -> None:
         self._state, self._pool, self._settings = state, pool, (weight, momentum, nonnegative)
-        self._native = builds.operators()
+        self._native, self._descent = builds.operators(), descent
 
     def trial(self, row: int, before: State | None, out: np.ndarray) -> np.ndarray:
         """The trial volume's row. For row 0, `before` ends with the dual of the row before it."""
@@ -156,7 +170,8 @@ class Prox:
         return max(min(threads_of(self._pool), voxels // _LEAST_VOXELS), 1)
 
     def _rows(self, state: State, rows: slice) -> tuple:
-        return state.lines(rows), self._settings
+        descent = self._descent if state is self._state else None
+        return state.lines(rows), self._settings, descent and descent.of_rows(rows)
 
     def _depths(self, rows: int, threads: int) -> list[tuple[int, int]]:
         """Tiles are cut in z for the cache, and thinner only to occupy the threads."""

@@ -50,6 +50,18 @@ class SolveArrays:
         return Array("gradient", (n, nz, kept_bytes(n, WHOLE)), np.uint8, is_mirrored=True)
 
     @property
+    def increments(self) -> tuple[Array, Array]:
+        """An incremental solve's gradient, and its last step. They fit the room of the entries.
+
+        Their lines are longer than the grid's, and an odd number of cache lines apart.
+        """
+        n, nz, _ = self._volume
+        return (
+            Array("gradient", (n, nz, (-(-n // 16) | 1) * 16), np.float32),
+            Array("step", (n, nz, (-(-n // 32) | 1) * 32), np.float16),
+        )
+
+    @property
     def held(self) -> Array:
         """Its ledger of each plane."""
         g = self.geometry

@@ -8,6 +8,7 @@ typedef struct {
 
 typedef struct {
     void *ahead, *x, *dual;
+    const float *gradient; /* if TV takes the gradient step */
 } Line;
 
 INLINE Line line_at(const Lines *lines, idx y, idx z) {
@@ -15,12 +16,12 @@ INLINE Line line_at(const Lines *lines, idx y, idx z) {
                   lines->dual ? at(lines->dual, y, z) : NULL};
 }
 
-/* Reads float rows, or (ahead, x, dual). */
-static Lines take_lines(Arrays *a, PyObject *object, int access) {
+/* Reads rows of this format, or (ahead, x, dual). */
+static Lines take_lines(Arrays *a, PyObject *object, int access, const char *format) {
     PyObject *ahead = object, *x = NULL, *dual = NULL;
     Lines l = {0};
     if (!a->failed && PyTuple_Check(object)) a->failed = !PyArg_ParseTuple(object, "OOO", &ahead, &x, &dual);
-    l.ahead = TAKE(a, ahead, access, "f", 1, ANY, ANY, ANY);
+    l.ahead = TAKE(a, ahead, access, format, 1, ANY, ANY, ANY);
     l.count = l.ahead->shape[0], l.nz = l.ahead->shape[1], l.n = l.ahead->shape[2];
     if (x) l.x = TAKE(a, x, access, "f", 1, l.count, l.nz, l.n);
     if (dual) l.dual = TAKE(a, dual, access, "h", 2, l.count, l.nz, 3, l.n);

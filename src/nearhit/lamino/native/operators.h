@@ -1,6 +1,7 @@
 /* The module that `_lanes*.c` each build for one vector width. Each header uses those above. */
 #include "fft.h"
 #include "planes.h"
+#include "half_ports.h"
 #include "gridding.h"
 #include "lines.h"
 #include "realdft.h"
@@ -25,4 +26,4 @@ static PyObject *py_most_lanes(PyObject *self, PyObject *args) {
     MODULE(name, METHOD(lanes), METHOD(most_lanes), METHOD(convolve), METHOD(add_to_kernel), \
            METHOD(to_lines), METHOD(from_lines), METHOD(dft_forward), METHOD(dft_adjoint),   \
            METHOD(tv_sizes), METHOD(tv_trial), METHOD(tv_dual), METHOD(tv_step),             \
-           METHOD(line_dft), METHOD(filter_rows))
+           METHOD(line_dft), METHOD(filter_rows), METHOD(half_port))

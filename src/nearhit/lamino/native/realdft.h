@@ -5,6 +5,8 @@
  *
  * The planes may be a port, whose pieces are the real and the imaginary parts of 64 columns.
  * One that takes the momentum also gets the planes of a state's `ahead` less its volume.
+ *
+ * Planes in an array may be half floats from one plane on, as `half_ports.h` has them.
  */
 enum { PAIR = 2 * LANES, GROUP = 128, PAIR_GROUP = GROUP / PAIR };
 enum { FAR = 32 << 20 }; /* bytes: planes that span this much are streamed past the caches */
@@ -24,6 +26,8 @@ typedef struct {
     const int32_t *used, *unused; /* the planes to work on, and the positions that they leave empty */
     idx used_count, unused_count;
     int streaming; /* the planes */
+    int has_half_rows;
+    idx first_half; /* of the planes */
     idx nz, n, count, pitch;
     /* Groups of columns are numbered row by row. Threads draw a few at a time from one counter. */
     int64_t *counter;
@@ -33,16 +37,17 @@ typedef struct {
 /* Room for `used` and `unused`. */
 INLINE int32_t *lists(const Dft *z) { return (int32_t *)(z->momentum + PIECE * z->pitch); }
 
-/* Reads ((radices, twiddles, before, after, positions, gains), work, rows, planes, (counter, few, end)). */
+/* Reads ((radices, twiddles, before, after, positions, gains), work, rows, planes, (counter, few, end),
+ * (has_half_rows, first_half)). */
 static Dft take_dft(Arrays *a, PyObject *description, Mode mode) {
     PyObject *radices, *twiddles, *before, *after, *positions, *gains, *work, *rows, *planes, *counter;
     Dft z = {0};
-    a->failed = !PyArg_ParseTuple(description, "(OOOOOO)OOO(Onn)", &radices, &twiddles, &before,
+    a->failed = !PyArg_ParseTuple(description, "(OOOOOO)OOO(Onn)(pn)", &radices, &twiddles, &before,
                                   &after, &positions, &gains, &work, &rows, &planes, &counter,
-                                  &z.few, &z.end);
+                                  &z.few, &z.end, &z.has_half_rows, &z.first_half);
     if (a->failed) return z;
     z.fft = take_fft(a, radices, twiddles);
-    z.rows = take_lines(a, rows, mode == FORWARD ? READ : WRITE);
+    z.rows = take_lines(a, rows, mode == FORWARD ? READ : WRITE, z.has_half_rows ? "e" : "f");
     z.nz = z.rows.nz, z.n = z.rows.n, z.pitch = z.fft.length + PANEL_GAP;
     Py_buffer *factors = TAKE(a, after, READ, "Zf", 1, ANY);
     z.after = factors->buf, z.count = (factors->shape[0] + 1) / 2;
@@ -61,6 +66,8 @@ static Dft take_dft(Arrays *a, PyObject *description, Mode mode) {
     z.momentum = (float *)(z.work + PAIR_GROUP * z.pitch);
     z.chunks = (const float **)(lists(&z) + 4 * z.pitch);
     require(a, !z.port || !z.port->takes_momentum || (mode == FORWARD && z.rows.x), "momentum");
+    require(a, !z.has_half_rows || (mode == FORWARD && !z.port), "half rows");
+    require(a, z.first_half >= z.count || (!z.port && 4 * z.n >= PIECE), "half planes");
     return z;
 }
 
@@ -78,7 +85,14 @@ INLINE void store_pair(float *line, idx x, idx n, cvec value) {
 }
 
 /* Where the real parts of a panel's columns lie in the two pieces of a group. */
-INLINE float *in_pieces(float *pieces, idx x) { return pieces + x % GROUP / 64 * PIECE + x % 64; }
+#define IN_PIECES(pieces, x) ((pieces) + (x) % GROUP / 64 * PIECE + (x) % 64)
+
+INLINE cvec load_half_pair(const half *line, idx x, idx n) {
+    return (cvec){load_halves(line, x, n), load_halves(line, x + LANES, n)};
+}
+
+/* A plane's values from column `first` on, which is a group's. As halves, they take as many bytes. */
+INLINE float *group_at(const Dft *z, idx plane, idx y, idx first) { return (float *)at(z->planes, plane, y) + first; }
 
 /* Passes a plane's two pieces of the group from column `first` on. False if the port has none. */
 INLINE int pass_group(const Dft *z, idx plane, idx y, idx first, float *pieces) {
@@ -92,8 +106,8 @@ INLINE void expect_group(Upcoming *u, const Dft *z, idx plane, idx y, idx first)
     Span spans[2];
     for (int i = z->port ? z->port->touches(z->port, here, MIN(z->port->pieces - here.piece, 2), spans) : 0; i--;)
         expect_span(u, spans[i].first, spans[i].bytes);
-    for (int part = 0; part < 2 && !z->port; part++)
-        expect(u, (float *)at(z->planes, plane, y) + part * z->n + first, GROUP);
+    for (int part = 0; part < 1 + (plane < z->first_half) && !z->port; part++)
+        expect(u, group_at(z, plane, y, first) + part * z->n, GROUP);
 }
 
 /* A row, and the first of GROUP columns. */
@@ -132,7 +146,8 @@ INLINE void load_slices(const Dft z, idx y, idx first, const idx width, const in
     const char *line = at(z.rows.ahead, y, 0);
     for (idx k = 0, step = z.rows.ahead->strides[1]; k < z.nz; k++, line += step) {
         const float *volume = momentum ? (const float *)at(z.rows.x, y, k) + first : NULL;
-        EACH_PANEL (z, width) {
+        if (z.has_half_rows) EACH_PANEL (z, width) panel[k] = load_half_pair((const half *)line + first, x, width);
+        if (!z.has_half_rows) EACH_PANEL (z, width) {
             const cvec value = load_pair((const float *)line + first, x, width);
             panel[k] = momentum ? sub(value, load_pair(volume, x, width)) : value;
         }
@@ -141,23 +156,31 @@ INLINE void load_slices(const Dft z, idx y, idx first, const idx width, const in
 }
 
 INLINE void expect_slices(Upcoming *u, const Dft *z, const Py_buffer *rows, idx y, idx first) {
-    const char *line = at(rows, y, 0);
+    const char *line = (char *)at(rows, y, 0) + first * rows->itemsize;
     for (idx k = 0, step = rows->strides[1]; k < z->nz; k++, line += step)
-        expect(u, (const float *)line + first, GROUP);
+        if (z->has_half_rows) expect(u, (const float *)line, GROUP / 2);
+        else expect(u, (const float *)line, GROUP);
+}
+
+INLINE void put_half_pair(half *to, cvec value, int streaming) {
+    if (streaming) stream_halves(to, value.re), stream_halves(to + LANES, value.im);
+    else store_halves(to, 0, PAIR, value.re), store_halves(to, LANES, PAIR, value.im);
 }
 
 /* Takes a plane out of the transformed panels, into a port's `pieces` or else into its `lines`. */
-INLINE void store_plane(const Dft z, idx plane, const idx width, float *pieces, float *lines) {
+INLINE void store_plane(const Dft z, idx plane, const idx width, float *pieces, float *lines, const int halves) {
     const idx up = z.count - 1 + plane, down = z.count - 1 - plane;
     const idx high = z.positions[up], low = z.positions[down];
     const float after[] = {z.after[2 * up], z.after[2 * up + 1], z.after[2 * down], z.after[2 * down + 1]};
     if (z.port && width < GROUP) memset(pieces, 0, 2 * PIECE * sizeof(float));
+    if (halves && width < GROUP) memset(lines, 0, (width + 63) / 64 * PIECE * sizeof(half));
     EACH_PANEL (z, width) {
         cvec a = times(panel[high], after), b = times(panel[low], after + 2);
         cvec parts[2] = {add(a, b), {a.im - b.im, b.re - a.re}};
         UNROLLED for (int part = 0; part < 2; part++) {
             float *line = z.port ? NULL : lines + part * z.n;
-            if (z.port) store_pair(in_pieces(pieces, x) + part * 64, 0, PAIR, parts[part]);
+            if (halves) put_half_pair(IN_PIECES((half *)lines, x) + part * 64, parts[part], z.streaming && width == GROUP);
+            else if (z.port) store_pair(IN_PIECES(pieces, x) + part * 64, 0, PAIR, parts[part]);
             else if (!z.streaming) store_pair(line, x, width, parts[part]);
             else stream(line + x, parts[part].re), stream(line + x + LANES, parts[part].im);
         }
@@ -173,7 +196,7 @@ INLINE void forward_group(const Dft *dft, idx y, idx first, Group next, const id
     if (takes_momentum) {
         load_slices(z, y, first, width, 1);
         transform_panels(dft, width, FORWARD, upcoming);
-        for (idx i = 0; i < z.used_count; i++) store_plane(z, z.used[i], width, z.momentum + 2 * PIECE * i, NULL);
+        for (idx i = 0; i < z.used_count; i++) store_plane(z, z.used[i], width, z.momentum + 2 * PIECE * i, NULL, 0);
         upcoming = (Upcoming){z.chunks};
         if (next.y >= 0) expect_slices(&upcoming, &z, z.rows.x, next.y, next.first);
     }
@@ -182,7 +205,9 @@ INLINE void forward_group(const Dft *dft, idx y, idx first, Group next, const id
     transform_panels(dft, width, FORWARD, upcoming);
     _Alignas(64) float pieces[MOMENTUM + 2 * PIECE];
     for (idx i = 0; i < z.used_count; i++) {
-        store_plane(z, z.used[i], width, pieces, z.port ? NULL : (float *)at(z.planes, z.used[i], y) + first);
+        float *lines = z.port ? NULL : group_at(&z, z.used[i], y, first);
+        if (z.used[i] >= z.first_half) store_plane(z, z.used[i], width, pieces, lines, 1);
+        else store_plane(z, z.used[i], width, pieces, lines, 0);
         if (takes_momentum) memcpy(pieces + MOMENTUM, z.momentum + 2 * PIECE * i, 2 * PIECE * sizeof(float));
         if (z.port) pass_group(&z, z.used[i], y, first, pieces);
     }
@@ -210,27 +235,30 @@ static void find_used(Dft *z) {
     z->used = used, z->unused = unused;
 }
 
-INLINE void load_planes(const Dft z, idx y, idx first, const idx width) {
+INLINE void load_plane(const Dft z, idx plane, idx y, idx first, const idx width, const int halves) {
     _Alignas(64) float pieces[2 * PIECE];
-    for (idx i = 0; i < z.used_count; i++) {
-        const idx plane = z.used[i], up = z.count - 1 + plane, down = z.count - 1 - plane;
-        const idx high = z.positions[up], low = z.positions[down];
-        const float after[] = {z.after[2 * up], z.after[2 * up + 1], z.after[2 * down], z.after[2 * down + 1]};
-        const float *lines = z.port ? NULL : (float *)at(z.planes, plane, y) + first;
-        if (z.port) pass_group(&z, plane, y, first, pieces);
-        EACH_PANEL (z, width) {
-            const float *re = z.port ? in_pieces(pieces, x) : lines + x;
-            cvec a = load_pair(re, 0, width - x), b = load_pair(re + (z.port ? 64 : z.n), 0, width - x);
-            cvec lower = times_conjugate(sub_i(a, b), after + 2), upper = times_conjugate(add_i(a, b), after);
-            panel[low] = lower;
-            panel[high] = __builtin_expect(high == low, 0) ? add(lower, upper) : upper;
-        }
+    const idx up = z.count - 1 + plane, down = z.count - 1 - plane;
+    const idx high = z.positions[up], low = z.positions[down];
+    const float after[] = {z.after[2 * up], z.after[2 * up + 1], z.after[2 * down], z.after[2 * down + 1]};
+    const float *lines = z.port ? NULL : group_at(&z, plane, y, first);
+    if (z.port) pass_group(&z, plane, y, first, pieces);
+    EACH_PANEL (z, width) {
+        cvec parts[2];
+        UNROLLED for (int part = 0; part < 2; part++)
+            if (halves) parts[part] = load_half_pair(IN_PIECES((const half *)lines, x) + part * 64, 0, width - x);
+            else parts[part] = load_pair(z.port ? IN_PIECES(pieces, x) + part * 64 : lines + x + part * z.n, 0, width - x);
+        const cvec lower = times_conjugate(sub_i(parts[0], parts[1]), after + 2);
+        const cvec upper = times_conjugate(add_i(parts[0], parts[1]), after);
+        panel[low] = lower;
+        panel[high] = __builtin_expect(high == low, 0) ? add(lower, upper) : upper;
     }
 }
 
 INLINE void adjoint_group(const Dft *dft, idx y, idx first, Group next, const idx width, const Descent d) {
     const Dft z = *dft;
-    load_planes(z, y, first, width);
+    for (idx i = 0; i < z.used_count; i++)
+        if (z.used[i] >= z.first_half) load_plane(z, z.used[i], y, first, width, 1);
+        else load_plane(z, z.used[i], y, first, width, 0);
     Upcoming upcoming = {z.chunks};
     expect_slices(&upcoming, &z, z.rows.ahead, y, first);
     for (idx k = 0; k < z.nz && d.data_term; k++) expect(&upcoming, (float *)at(d.data_term, y, k) + first, GROUP);

@@ -7,6 +7,8 @@
  *
  * The wavefront is one row of the trial volume u, and the new dual along y of the row before it. A
  * band can be given the wavefront to start from, and can leave one for the next.
+ *
+ * Given the gradient, it takes that step too, and leaves the step of `ahead` as half floats.
  */
 #define DUAL_STEP (1.0f / 12)
 #define UNIT 32767.0f /* a dual vector of length 1 */
@@ -15,7 +17,15 @@ enum { BEFORE = 2, AFTER = 1, SIDES = BEFORE + AFTER }; /* the rim's depth */
 typedef struct {
     Lines lines;
     float weight, gain, floor, momentum;
+    Py_buffer *gradient, *steps; /* both or neither */
+    float size, scale;           /* their factors */
 } State;
+
+INLINE Line state_line(const State *s, idx y, idx z) {
+    Line line = line_at(&s->lines, y, z);
+    line.gradient = s->gradient ? at(s->gradient, y, z) : NULL;
+    return line;
+}
 
 typedef struct {
     State s;
@@ -31,10 +41,11 @@ static idx work_floats(idx depth, idx n) { return (2 * (depth + 2) + 6) * line_f
 
 /* Where the state of a line before this step is. */
 static Line old_line(const Tile *t, idx y, idx z) {
-    if (y >= t->rows || (z >= t->z0 && z < t->z1)) return line_at(&t->s.lines, y, z);
+    const Line line = state_line(&t->s, y, z);
+    if (y >= t->rows || (z >= t->z0 && z < t->z1)) return line;
     idx slot = y * SIDES + (z < t->z0 ? z - t->z0 : z - t->z1) + BEFORE, n = padded_length(t->s.lines.n);
     char *dual = t->rim + slot * line_bytes(n);
-    return (Line){dual + 10 * n, dual + 6 * n, dual};
+    return (Line){dual + 10 * n, dual + 6 * n, dual, line.gradient};
 }
 
 static void save_rim(const Tile *t, idx y) {
@@ -51,8 +62,13 @@ static void save_rim(const Tile *t, idx y) {
     }
 }
 
+INLINE vec load_ahead(Line line, idx i, const idx count) { return load_clipped((float *)line.ahead + i, 0, count); }
+
 /* The volume after the gradient step, and the volume before it. */
-INLINE vec load_v(Line line, idx i, const idx count) { return load_clipped((float *)line.ahead + i, 0, count); }
+INLINE vec load_v(const State *s, Line line, idx i, const idx count, const int descends) {
+    const vec ahead = load_ahead(line, i, count);
+    return descends ? ahead - s->size * load_clipped(line.gradient + i, 0, count) : ahead;
+}
 INLINE vec load_x(Line line, idx i, const idx count) { return load_clipped((float *)line.x + i, 0, count); }
 
 INLINE vec load_dual(const void *dual, int c, idx n, idx i, const idx count) {
@@ -102,16 +118,20 @@ INLINE vec old_divergence(const void *dual, const void *y_before, const void *z_
 
 /* u = max(v + weight div p, floor) - momentum x, with u[n] repeating u[n - 1]. It is given the duals
  * of the lines before this one. */
-NOT_INLINED void trial(const State *state, Line old, const void *y_before, const void *z_before, float *u) {
-    const State s = *state; /* which the stores cannot alias */
+INLINE void trial_line(const State s, Line old, const void *y_before, const void *z_before, float *u, const int descends) {
     const idx n = s.lines.n;
     vec px_before = {0};
     EACH_VECTOR(
         vec divergence = old_divergence(old.dual, y_before, z_before, &px_before, n, i, count);
-        vec value = at_least(load_v(old, i, count) + s.weight * divergence, s.floor);
+        vec value = at_least(load_v(&s, old, i, count, descends) + s.weight * divergence, s.floor);
         store(u + i, value - s.momentum * load_x(old, i, count));
     )
     u[n] = u[n - 1];
+}
+
+NOT_INLINED void trial(const State *s, Line old, const void *y_before, const void *z_before, float *u) {
+    if (s->gradient) trial_line(*s, old, y_before, z_before, u, 1);
+    else trial_line(*s, old, y_before, z_before, u, 0);
 }
 
 /* What `update` is given besides a line. `py` and `pz` hold those components of the lines before it,
@@ -121,6 +141,7 @@ typedef struct {
     float *py, *pz, *fresh;
     Line upcoming;
     int stores_dual, stores_x;
+    half *step;
 } Front;
 
 /* The dual's step on one vector. Returns the new dual's divergence. */
@@ -143,18 +164,21 @@ INLINE vec step_dual(const State *s, Line line, const Front *f, vec *px_before, 
 }
 
 /* The volume's step, given the new dual's divergence in `fresh`. */
-INLINE void step_x(const State s, Line line, const Front f, double sums[2]) {
+INLINE void step_x(const State s, Line line, const Front f, double sums[2], const int descends) {
     const idx n = s.lines.n;
     vec change = {0}, size = {0};
     EACH_VECTOR(
         prefetch((float *)f.upcoming.ahead + i, 1), prefetch((float *)f.upcoming.x + i, 1);
+        if (descends) prefetch(f.upcoming.gradient + i, 1);
         vec divergence = load(f.fresh + i);
-        vec value = at_least(load_v(line, i, count) + s.weight * divergence, s.floor);
+        vec value = at_least(load_v(&s, line, i, count, descends) + s.weight * divergence, s.floor);
         for (idx lane = 0; lane < LANES; lane++) if (lane >= count) value[lane] = 0;
         vec step = value - load_x(line, i, count);
         change += step * step, size += value * value;
+        const vec ahead = value + s.momentum * step, moved = s.scale * (ahead - load_ahead(line, i, count));
         store_clipped((float *)line.x + i, 0, count, value);
-        store_clipped((float *)line.ahead + i, 0, count, value + s.momentum * step);
+        store_clipped((float *)line.ahead + i, 0, count, ahead);
+        if (descends) count == LANES ? stream_halves(f.step + i, moved) : store_halves(f.step + i, 0, count, moved);
     )
     sums[0] += total(change), sums[1] += total(size);
 }
@@ -165,7 +189,7 @@ INLINE void update_line(const State s, Line line, const Front f, double sums[2])
     const idx n = s.lines.n;
     vec px_before = {0};
     EACH_VECTOR(store(f.fresh + i, step_dual(&s, line, &f, &px_before, i, count));)
-    if (f.stores_x) step_x(s, line, f, sums);
+    if (f.stores_x) s.gradient ? step_x(s, line, f, sums, 1) : step_x(s, line, f, sums, 0);
 }
 
 /* p = shorten(p + gain grad u), and from it the new x and `ahead`. */
@@ -207,7 +231,8 @@ static void step_tile(const Tile *t, idx y, Py_buffer *edges[EDGES], float *work
         int inside = z >= t->z0;
         Front front = {{RING_LINE(depth), RING_LINE(y < y_end ? 0 : depth),
                         RING_LINE(z + 1 < nz ? depth - 1 : depth)},
-                       py + k * pitch, pz, fresh, old_line(t, y_up, z_up), inside, inside};
+                       py + k * pitch, pz, fresh, old_line(t, y_up, z_up), inside, inside,
+                       s->steps ? at(s->steps, y - 1, z) : NULL};
         Line line = old_line(t, y - 1, z);
         update(s, line, &front, sums);
         if (inside && reader) reader->read(reader, y - 1, z, line.ahead, n);
@@ -246,14 +271,19 @@ static void copy_rims(const Slab *slab, idx wanted) {
     }
 }
 
-/* Reads (lines, (weight, momentum, nonnegative)). */
+/* Reads (lines, (weight, momentum, nonnegative), (gradient, size, steps, scale) or None). */
 static State take_state(Arrays *a, PyObject *description) {
-    PyObject *lines = NULL;
+    PyObject *lines = NULL, *descent = Py_None, *gradient, *steps;
     double weight = 0;
     int nonnegative = 0;
     State s = {0};
-    a->failed = a->failed || !PyArg_ParseTuple(description, "O(dfp)", &lines, &weight, &s.momentum, &nonnegative);
-    const Lines l = s.lines = take_lines(a, lines, WRITE);
+    a->failed = a->failed || !PyArg_ParseTuple(description, "O(dfp)O", &lines, &weight, &s.momentum, &nonnegative, &descent);
+    const Lines l = s.lines = take_lines(a, lines, WRITE, "f");
+    if (descent != Py_None && !a->failed && !(a->failed = !PyArg_ParseTuple(descent, "OfOf", &gradient, &s.size, &steps, &s.scale))) {
+        s.gradient = TAKE(a, gradient, READ, "f", 1, l.count, l.nz, l.n);
+        s.steps = TAKE(a, steps, WRITE, "e", 1, l.count, l.nz, l.n);
+        require(a, is_aligned(s.steps, 1), "steps");
+    }
     require(a, l.dual && l.count && l.n, "state");
     s.weight = weight / UNIT, s.floor = nonnegative ? 0 : -INFINITY;
     s.gain = weight > 1e-33 ? DUAL_STEP * UNIT / weight : 0; /* under that, neither is a normal float */
@@ -302,7 +332,7 @@ static PyObject *py_tv_trial(PyObject *self, PyObject *args) {
     if (!PyArg_ParseTuple(args, "OOOO", &tile, &lines_before, &out, &work)) return NULL;
     Arrays a = {0};
     Tile t = take_tile(&a, tile);
-    const Lines *l = &t.s.lines, before = lines_before == Py_None ? *l : take_lines(&a, lines_before, READ);
+    const Lines *l = &t.s.lines, before = lines_before == Py_None ? *l : take_lines(&a, lines_before, READ, "f");
     Py_buffer *row = take_row(&a, &t.s, out);
     float *u = take_work(&a, work, 3 * line_floats(l->n));
     require(&a, row && before.dual && before.count && before.nz == l->nz && before.n == l->n, "rows");
@@ -310,7 +340,7 @@ static PyObject *py_tv_trial(PyObject *self, PyObject *args) {
     PyThreadState *thread = PyEval_SaveThread();
     void *zero = memset(u + line_floats(l->n), 0, 2 * line_floats(l->n) * sizeof(float));
     for (idx z = t.z0; z < t.z1; z++) {
-        trial(&t.s, line_at(l, 0, z),
+        trial(&t.s, state_line(&t.s, 0, z),
               lines_before == Py_None ? zero : line_at(&before, 0, z).dual,
               z ? line_at(l, 0, z - 1).dual : zero, u);
         memcpy(at(row, 0, z), u, l->n * sizeof(float));
@@ -369,6 +399,7 @@ static PyObject *py_tv_step(PyObject *self, PyObject *args) {
         if (y < t.rows) copy_rims(&slab, y);
         step_tile(&t, y, edges, space, reader, sums);
     }
+    finish_streams();
     PyEval_RestoreThread(thread);
     Py_DECREF(finish(&a));
     return Py_BuildValue("dd", sums[0], sums[1]);

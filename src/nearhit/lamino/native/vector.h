@@ -143,7 +143,7 @@ INLINE void put(vec *to, vec value, const int streaming) {
 /* Whether every line of an array consists of whole, aligned runs of `floats` values. */
 static int is_aligned(const Py_buffer *array, idx floats) {
     uintptr_t bits = (uintptr_t)array->buf;
-    for (int axis = 0; axis < array->ndim - 1; axis++) bits |= array->strides[axis];
+    for (int axis = 0; axis < array->ndim - 1; axis++) bits |= array->shape[axis] > 1 ? array->strides[axis] : 0;
     return bits % 64 == 0 && array->shape[array->ndim - 1] % floats == 0;
 }
 

@@ -2,7 +2,7 @@
 
 import math
 from concurrent.futures import Executor
-from typing import Any
+from typing import Any, NamedTuple
 
 import numpy as np
 
@@ -15,6 +15,8 @@ _GROUP = 128  # columns that are transformed together, as in `realdft.h`
 _DRAWS_PER_THREAD = 8
 _LEAST_VOXELS = 1 << 17  # in a task, so that handing it to a thread is a small part of its time
 _ALL = slice(None)
+LEAST_HALF_WIDTH = 32
+"""Of a plane whose rows have room for their pieces in half floats."""
 
 
 def chirp(distance: np.ndarray, period: float) -> np.ndarray:
@@ -29,13 +31,30 @@ def chirp_gains(samples: int, last: int, period: float, length: int) -> np.ndarr
     return np.fft.fft(response, norm="forward")
 
 
+class HalfPlanes(NamedTuple):
+    """Planes that are half floats from the `first` on, in the first half of each row's bytes.
+
+    `half_port` reads or writes one. `factors` multiply each plane, on its way in or out.
+    """
+
+    array: np.ndarray
+    first: int
+    factors: np.ndarray
+
+
+def half_port(plane: np.ndarray, *factor: float) -> object:
+    """Reads such a plane `[y, 2, x]`. With a `factor`, it writes so many times its values."""
+    return builds.operators().half_port(plane, *factor)
+
+
 class RealDft:
     """`out[p] = scales[p] * sum over k of rows[k] * exp(-2 pi i p (k - origin) / period)`
 
     Rows are `[r, samples, n]` and results `[p, r, real or imaginary, n]`. A period that is an FFT
     length costs one FFT; any other costs two longer ones, as a chirp-z transform. Thread-safe.
 
-    The results may be a port (`ports.h`), and the rows the `lines` of a solver's state.
+    The results may be a port (`ports.h`) or `HalfPlanes`. The rows may be the `lines` of a solver's
+    state, or half floats on their way forward.
     """
 
     def __init__(self, samples: int, origin: float, period: float, scales: np.ndarray) -> None:
@@ -95,8 +114,12 @@ class RealDft:
         only: slice,
         *more: Any,
     ) -> None:
-        count, samples, n = (rows[0] if isinstance(rows, tuple) else rows).shape
-        n = rows[4] if isinstance(rows, tuple) and len(rows) > 4 else n
+        values, first_half = rows[0] if isinstance(rows, tuple) else rows, len(tables[3])
+        if isinstance(planes, HalfPlanes):
+            planes, first_half, factors = planes
+            after = tables[3] * np.r_[factors[:0:-1], factors].astype(np.float32)
+            tables = *tables[:3], after, *tables[4:]
+        (count, samples, n), halves = values.shape, (values.dtype == np.float16, first_half)
         first, stop, _ = only.indices(count)
         groups, count = math.ceil(n / _GROUP), stop - first
         threads = max(min(threads_of(pool), count * samples * n // _LEAST_VOXELS), 1)
@@ -105,6 +128,6 @@ class RealDft:
         draws = np.array([first * groups], np.longlong), few, stop * groups
 
         def run(_: int) -> None:
-            call((tables, scratch("work", self._work), rows, planes, draws), *more)
+            call((tables, scratch("work", self._work), rows, planes, draws, halves), *more)
 
         parallel_map(run, range(threads), pool if threads > 1 else None)

@@ -9,7 +9,7 @@ from nearhit.recon.job.prepared import PreparedJob
 from nearhit.recon.job.spec import JobSpec
 
 _EXACT = (
-    "the cache would not pay on this small, thin, short, untilted or very uneven job, so it is "
+    "the cache would not pay on this small, thin, offset, untilted or very uneven job, so it is "
     "solved exactly; --cache on keeps the cache on in a new job"
 )
 _STRONG_TV = (
