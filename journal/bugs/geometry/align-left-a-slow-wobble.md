@@ -90,6 +90,8 @@ Five rightly aligned meshes differed by at most 0.03, where fits from zero on fi
 **What failed.** A limit of 0.25 would stop three of the second row too. But it also stops noisy scans that are aligned to 0.4, which is as well as their noise allows.
 The margin between 0.40 and 0.48 is thin.
 
-**Cost.** About 60% more time for `--align`, and up to twice that again before a stop. A steady stage skips it.
+**Cost.** At first about 60% more time for `--align`, and up to twice that again before a stop. A steady stage skips it.
+Now a half that comes within 0.3 pixels on any copy confirms the result at once. The coarsest copy does so for 15 of 25 scans that pass, in a tenth of a second, and for a chip of 512 columns in 0.2 s beside the fit's 9.5.
+No scan that was rightly stopped came nearer than 0.36 on any copy, and the one false stop is gone. The full limit of 0.45 would have passed a scan that is 1.25 off.
 
 **Still open.** This finds no better shifts. The wobble that both fits share, up to 0.9 here, stays, and the expected failures for finding it stand.

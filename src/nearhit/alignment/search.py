@@ -32,6 +32,7 @@ _MOST_ROUNDS, _MOST_FITS = 32, 4
 _AXIS_COLUMNS = 40  # on a copy so narrow, jitter doesn't hide the axis
 _SOME_VIEWS = 13
 _MOST_APART = 0.45  # pixels of the finest copy; journal/bugs/geometry/align-left-a-slow-wobble.md
+_CONFIRMING = 0.3  # the same pixels: a half that comes so near on any copy needs no finer one
 
 Cut = Callable[[Window, np.ndarray], np.ndarray]
 """Gives a window of each of these views."""
@@ -113,8 +114,9 @@ def find_shifts(
 
 def _coarse_to_fine(
     plan: Plan, scan: Geometry, finest: np.ndarray, pool: Executor, knows_roll: bool,
-    check: Callable[[], None],
+    check: Callable[[], None], will_do: Callable[[np.ndarray], bool] = lambda _: False,
 ) -> _Fit:  # fmt: skip
+    """It ends early once some level's shifts `will_do`."""
     angles, shifts = plan.angles[plan.views], np.zeros((len(plan.views), 2))
     models: dict[int, Model] = {}
     change, has_strays = math.inf, False
@@ -141,6 +143,8 @@ def _coarse_to_fine(
                 break
             found, change = fitted
             models[level], shifts = model, found * level
+            if will_do(shifts):
+                return _Fit(scan, shifts, models, False, only_looks)
             if only_looks or _is_still(found):
                 break
             start = cross_checked(frames, found, geometry, pool)
@@ -158,14 +162,19 @@ def _halves_differ(
     """
     if _is_still(fit.shifts / plan.enough) or not (halves := plan.halves()):
         return False
-    for views, half in halves:
-        again = _coarse_to_fine(half, fit.scan, finest[views], pool, True, check)
-        if half.enough not in again.models or again.only_looks:
-            return False  # too few views to tell
-        apart = without_rigid_moves(again.shifts - fit.shifts[views], half.angles, fit.scan.tilt)
-        if apart.std(axis=0).max() <= _MOST_APART:
-            return False
-    return True
+
+    def differs(views: np.ndarray, half: Plan) -> bool:
+        def apart(shifts: np.ndarray) -> float:
+            moves = without_rigid_moves(shifts - fit.shifts[views], half.angles, fit.scan.tilt)
+            return float(moves.std(axis=0).max())
+
+        again = _coarse_to_fine(
+            half, fit.scan, finest[views], pool, True, check, lambda at: apart(at) < _CONFIRMING
+        )
+        can_tell = half.enough in again.models and not again.only_looks
+        return can_tell and apart(again.shifts) > _MOST_APART
+
+    return all(differs(views, half) for views, half in halves)
 
 
 def _shown_axis(plan: Plan, scan: Geometry, finest: np.ndarray, pool: Executor) -> float | None:

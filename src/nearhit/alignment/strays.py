@@ -38,7 +38,8 @@ def cross_checked(
         pair = [each - each.mean() for each in (view, shadow)]
         unique = [without_repeats(each[None])[0, 0] for each in pair]
         misfits = prior * _misfits(unique, down.astype(int), across.astype(int))
-        near = np.abs(places - shifts[number]).max(axis=-1) <= 1
+        column, row = shifts[number]
+        near = np.outer(np.abs(down / 2 - row) <= 1, np.abs(across / 2 - column) <= 1)
         is_stray = max(misfits.min(), _EXACT) < _BETTER * misfits[near].min(initial=1.0)
         if is_stray:  # the filter also cuts a pillar's outline, which may show that the view fits
             plain = _misfits(pair, down.astype(int), across.astype(int))
