@@ -40,4 +40,13 @@ def test_noise_on_top_of_a_ghost_is_no_structure_beyond_a_face():
     """The energies of the layers of a noisy plate that ends two layers within the face."""
     energy = np.array([21.4, 15.8, 8.7, 3.2, 2.0, 2.3, 2.6, 2.0, 0.8, -0.4, -1.2, -3.1])
     beyond = np.arange(-6.2, 5)
-    assert not guards._share_beyond(energy, np.full(12, 0.6), (beyond,), 0.08, must_fade=False)
+    assert not guards._share_beyond(energy, np.full(12, 0.6), (beyond,), 1, must_fade=False)
+
+
+def test_uneven_streaks_of_few_views_are_no_structure_beyond_a_face():
+    """The energies at both faces of a chip of 1024 columns, whose copy has 96 views."""
+    low = [-0.5, -0.34, -0.42, -0.26, -0.34, -0.26, -0.29, -0.3, -0.27, -0.13, 1.0]
+    high = [0.65, 0.09, -0.03, -0.06, -0.17, -0.01, 0.07, -0.06, -0.11, -0.26, -0.25]
+    depths = np.arange(22)
+    faces = 5.47 - depths, depths - 15.54
+    assert not guards._share_beyond(np.r_[low, high], np.full(22, 0.01), faces, 1.5, False)

@@ -60,3 +60,18 @@ On 24 ordinary scans from another projector, under the final rules but for the l
 
 A plain layer leaves no trace, and a layer of a tenth of the contrast has 1% of the energy. In noise, the outermost cells of a plate don't show either (`test_three_slices_too_few_at_each_face…` has two expected failures).
 The guards have the copy's resolution, so a thin slab in large frames is judged coarsely. An unbinned window would need a second reading of the scan.
+
+## Later false stops
+
+- **Noise on top of a ghost.** A guard had to exceed the larger of the two, and 3 of 150 faint, noisy plates stopped. It must now exceed their sum, and none does.
+- **The streaks of a large frame's copy.** At 1024 columns the copy has under 100 views. Their streaks give empty layers up to -50% of the peak, and half of that was too little room: 2 of 21 plain simulated chips were refused.
+  The room now grows with the views' sparseness and covers the highest of the outer guards, up to the whole of the streaks. None of those chips stops.
+
+| Room for the streaks | Sound chips stopped, of 20 | Three slices too few: textured, of 24 | Cells, of 8 |
+|---|---|---|---|
+| Half, beside the larger of noise and ghosts | 1 | 8 | 3 |
+| Half, beside their sum | 1 | 8 | 2 |
+| Up to the highest outer guard | 0 | 8 | 2 |
+| All | 0 | 8 | 1 |
+
+The last two columns count only scans that no earlier check had stopped. A quarter too few slices passes on 19 of those 20 chips under every rule.

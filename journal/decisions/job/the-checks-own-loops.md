@@ -65,6 +65,19 @@ Other rounding gave four such pairs in place of one, in a test that counts the f
 thin the search for frozen blocks, so they are still looked at. But the frames for the test of noise are now read
 only if a pair shares a tile, and the pass keeps the last frame.
 
+## A second round
+
+New checks had grown these stages again. Core seconds on one Xeon core, for chips of 512 columns and of 2048 columns in 240 views:
+
+| Change | 512 | 2048 |
+|---|---|---|
+| The fringes' cosine transform is a product of matrices, so that no job imports SciPy | 0.12 | 0.12 |
+| The search for spots is skipped if no pixel could outshine its frame | 0.12 | under 0.05 |
+| A suspect block is followed in its own rows. A chip's wire had sent all pixels through a second pass | none there | up to 0.28, in proportion to the views |
+
+The hints' windows are summed by doubling, counts are averaged as integers, and the guards' halves run side by side; these were not timed alone.
+On three busy cores, in two runs each, screening and survey of the smaller scan went from 0.74 and 0.88 s to 0.49 and 0.55, and its examination from 0.60 and 0.68 to 0.54. The larger one's went from 2.1 s to 1.9.
+
 ## Not built
 
 | Option | Why not |

@@ -32,7 +32,7 @@ _COARSE_PIXELS = 2.0  # the blur whose result is taken out of each layer; it is 
 _LEAST_DEVIATIONS = 4.0
 _GHOST_SHARE = 0.08  # of the strongest layer's energy, which its ghosts stay under
 _GHOSTLY_VIEWS = 144  # with fewer, they grow in proportion
-_UNEVEN_STREAKS = 0.5  # of their energy, by which it differs from layer to layer
+_UNEVEN_STREAKS = 0.5  # of their energy, by which it at least differs from layer to layer
 _FADED_SHARE = 0.5  # of the judged guards' energy, in the others
 _CORRELATED_VOXELS = 4.0  # that share their noise
 
@@ -91,8 +91,8 @@ def overhang(
         return _solve(layers, window[half], angles[chosen[half]], filters, middle)[: len(depths)]
 
     halves = parallel_map(solve, [np.s_[::2], np.s_[1::2]], pool)
-    ghost_share = _GHOST_SHARE * max(_GHOSTLY_VIEWS / count, 1)
-    return _share_beyond(*_energy(*halves), (low - depths, depths - high), ghost_share, must_fade)
+    sparseness = max(_GHOSTLY_VIEWS / count, 1)
+    return _share_beyond(*_energy(*halves), (low - depths, depths - high), sparseness, must_fade)
 
 
 def _solve(
@@ -141,17 +141,22 @@ def _share_beyond(
     energy: np.ndarray,
     error: np.ndarray,
     beyond_faces: tuple[np.ndarray, ...],
-    ghost_share: float,
+    sparseness: float,
     must_fade: bool,
 ) -> float:
-    """`beyond_faces` are each layer's distances beyond the two faces, negative inside them."""
+    """`beyond_faces` are each layer's distances beyond the two faces, negative inside them.
+
+    Few views multiply the ghosts and the streaks' unevenness by their `sparseness`.
+    """
     outside = np.max(beyond_faces, axis=0)
     # The two halves' streaks are opposite, so an empty layer's energy is negative.
     streaks = max(-np.median(energy[outside > _JUDGED_LAYERS]), 0)
     energy = energy + streaks
     is_inside = outside <= max(outside.min(), 0)
-    ghosts = ghost_share * energy[is_inside].max()
-    least = _LEAST_DEVIATIONS * error + ghosts + _UNEVEN_STREAKS * streaks
+    ghosts = _GHOST_SHARE * sparseness * energy[is_inside].max()
+    in_empty_layers = energy[outside > 0.5 + _JUDGED_LAYERS].max()
+    uneven = min(max(_UNEVEN_STREAKS * sparseness * streaks, in_empty_layers), streaks)
+    least = _LEAST_DEVIATIONS * error + ghosts + uneven
     shares = [0.0]
     for beyond in beyond_faces:
         is_judged = (beyond > 0.5) & (beyond <= 0.5 + _JUDGED_LAYERS) & (energy > least)
