@@ -159,6 +159,23 @@ def test_etcd_survives_the_loss_of_any_member_but_not_of_two(tmp_path):
             EtcdRegistry(etcd.url, SECRET, timeout=0.5).swap("k", 3, b"no quorum")
 
 
+def test_an_etcd_that_is_away_gets_one_request_at_a_time_until_it_returns(tmp_path):
+    with running_etcd(tmp_path, count=1) as etcd:
+        registry = EtcdRegistry(etcd.url, SECRET, timeout=2)
+        registry.post("k", b"before")
+        etcd.processes[0].send_signal(signal.SIGSTOP)
+        with pytest.raises(RegistryUnavailable, match="no answer"):
+            registry.peek("k")
+        registry._timeout, sent = 600, registry.operations
+        for _ in range(3):
+            with pytest.raises(RegistryUnavailable, match="no answer"):
+                registry.post("k", b"never sent")
+        assert registry.operations == sent + 1
+        etcd.processes[0].send_signal(signal.SIGCONT)
+        registry._probe.join()
+        assert registry.peek("k") == b"before"
+
+
 @pytest.mark.parametrize(
     "url", ["etcd://", "etcd://host", "etcd://host:x", "etcd://h:1,", "etcd://h:1/a/b"]
 )

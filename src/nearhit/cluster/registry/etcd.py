@@ -5,6 +5,7 @@ import itertools
 import random
 import re
 import ssl
+import threading
 import time
 from base64 import b64decode, b64encode
 from collections.abc import Callable, Mapping
@@ -34,6 +35,8 @@ from nearhit.errors import NearhitError
 from nearhit.wire.sigpipe import without_sigpipe
 
 _ATTEMPT_TIMEOUT = 2.0  # seconds for one member to answer before the next is asked
+_RETURN_SECONDS = 0.5
+"""How long a request waits for an etcd that is known to be away."""
 _MAX_OPERATIONS = 100  # etcd allows 128 in a transaction
 _TAGS = 256**TAG_SIZE - 1
 _MARKS = 4096
@@ -65,7 +68,8 @@ class _Unusable(http.client.HTTPException):
 class EtcdRegistry:
     """A `Registry` at `etcd://HOST:PORT,HOST:PORT[/NAME]`, or with TLS at `etcds://...`.
 
-    Every request is one transaction. It goes to one member after another until `timeout`.
+    Every request is one transaction. It goes to one member after another until `timeout`. Once none
+    has answered for so long, requests fail quickly while a single one waits for etcd's return.
     """
 
     def __init__(self, url: str, secret: bytes, timeout: float = 10.0) -> None:
@@ -80,6 +84,10 @@ class EtcdRegistry:
         self._secret = secret
         self._is_own: dict[str, bool] = {}
         self._timeout = timeout
+        self._silence = ""
+        """The error with which etcd was last given up, until it answers again."""
+        self._probe: threading.Thread | None = None
+        self._probing = threading.Lock()
         self._idle: list[tuple[int, http.client.HTTPConnection]] = []
         self._records, self._posts, self._roster, self._head = (
             f"/nearhit/{name or 'default'}/{part}"
@@ -219,6 +227,28 @@ class EtcdRegistry:
 
     def _transact(self, **transaction: list[Json]) -> tuple[Json, bool]:
         """The answer, and whether an earlier attempt went unanswered and may have taken effect."""
+        if self._silence:
+            self._await_return()
+        return self._try_members(transaction)
+
+    def _await_return(self) -> None:
+        """A caller that waited the whole `timeout` could tell of no progress meanwhile."""
+
+        def probe() -> None:
+            try:
+                self._try_members({"success": [{"request_range": {"key": _text(self._head)}}]})
+            except NearhitError as error:
+                self._silence *= isinstance(error, RegistryUnavailable)
+
+        with self._probing:
+            if not (self._probe and self._probe.is_alive()):
+                self._probe = threading.Thread(target=probe, name="etcd", daemon=True)
+                self._probe.start()
+        self._probe.join(_RETURN_SECONDS)
+        if silence := self._silence:
+            raise RegistryUnavailable(silence)
+
+    def _try_members(self, transaction: dict[str, list[Json]]) -> tuple[Json, bool]:
         self.operations += 1
         body = msgspec.json.encode(transaction)
         deadline = awake() + self._timeout
@@ -238,7 +268,7 @@ class EtcdRegistry:
                     was_in_doubt, in_doubt = in_doubt, True
                     answer = self._request(member, connection, body, patience)
                 self._idle.append((member, connection))
-                self._has_served = True
+                self._has_served, self._silence = True, ""
                 return answer, was_in_doubt
             except (OSError, http.client.HTTPException, msgspec.DecodeError) as error:
                 connection.close()
@@ -258,15 +288,17 @@ class EtcdRegistry:
                         raise NearhitError(f"cannot use etcd at {self._url}: {error}") from None
                 if awake() > deadline:
                     if unusable:
+                        self._silence = ""  # it may still serve reads
                         raise RegistryUnavailable(
                             f"cannot use etcd at {self._url}: {unusable.popitem()[1]}"
                         ) from None
                     if not cause and isinstance(error, _CLOSED):
                         cause = f"{error}; {etcd_tls.advice(bool(self._tls))}"
-                    raise RegistryUnavailable(
+                    self._silence = silence = (
                         f"etcd at {self._url} gave no answer in {self._timeout:g} s: "
                         f"{cause or error}"
-                    ) from None
+                    )
+                    raise RegistryUnavailable(silence) from None
                 attempts += 1
                 time.sleep(random.uniform(0, min(0.02 * 2**attempts, 1.0)))
 
