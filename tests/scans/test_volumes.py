@@ -213,15 +213,19 @@ def test_format_follows_the_name():
 
 @pytest.mark.parametrize("call", ["mkdir", "pwrite", "fdatasync", "rename"])
 @pytest.mark.parametrize("earlier", [False, True])
-def test_an_epoch_that_wakes_cannot_touch_the_volume(spec, tmp_path, monkeypatch, call, earlier):
+@pytest.mark.parametrize("solve", ["", "the same"])
+def test_an_epoch_that_wakes_cannot_touch_the_volume(
+    spec, tmp_path, monkeypatch, call, earlier, solve
+):
     """It hangs before each of its calls in turn, and the next epoch finishes meanwhile."""
     spec, real = replace(spec, shape=(2, 22, 22), overwrite=True), getattr(os, call)
     monkeypatch.setattr(staging, "in_threads", lambda task, items: list(map(task, items)))
     monkeypatch.setattr(writing, "in_threads", lambda task, items: list(map(task, items)))
 
     def run_epoch(epoch):
-        if staging.begin(draft := staging.Draft(spec, run, epoch), spec):
-            write_rows(draft, 0, epoch * ROWS[:, :2])
+        draft = staging.Draft(spec, run, epoch)
+        if staging.begin(draft, spec, solve=solve) and not draft.committed():
+            write_rows(draft, 0, (2 if solve else epoch) * ROWS[:, :2])
         writing.finish(draft)
 
     def hang(*arguments):
@@ -245,6 +249,20 @@ def test_an_epoch_that_wakes_cannot_touch_the_volume(spec, tmp_path, monkeypatch
         assert os.listdir(tmp_path) == [os.path.basename(spec.path)]
         os.remove(spec.path) if spec.format == "h5" else shutil.rmtree(spec.path)
     assert hangs_at
+
+
+@pytest.mark.parametrize("solve, kept", [("first", [(0, 7)]), ("second", []), ("", [])])
+def test_a_later_epoch_keeps_the_committed_rows_only_of_the_same_solve(spec, solve, kept):
+    staging.prepare(spec, "run")
+    staging.begin(old := staging.Draft(spec, "run", 1), spec, solve=solve and "first")
+    write_rows(old, 0, ROWS[:7])
+    staging.begin(new := replace(old, epoch=2), spec, solve=solve)
+    assert new.committed() == kept
+    with pytest.raises(NearhitError):
+        write_rows(old, 7, 0 * ROWS[7:])
+    write_rows(new, 7 * len(kept), ROWS[7 * len(kept) :])
+    writing.finish(new)
+    np.testing.assert_array_equal(read_independently(spec)[0], VOLUME)
 
 
 def test_only_the_latest_epoch_publishes_and_only_once(spec):

@@ -30,3 +30,6 @@ So today's stricter cache doesn't mend them, and only iterating again does. But 
 That breaks the promise that a job resumes from its last save, for sound jobs too. The job therefore goes on, with a note that names `--restart`. `tests/recon/upgrade/test_released_0_4_0.py` has the expected failure.
 
 **Since 0.6.0.** Under [the table of faults](../../decisions/job/converting-stored-jobs.md), every cached job of 0.5.0 or earlier iterates again, exactly, from its saved data term. A right answer outranks the saved iterations. The expected failure passes: the archived job ends within 50 millionths of the exact volume.
+
+**A hole in that:** a sweep that had named some of its volumes kept them, since a run never writes a volume twice. The volumes of a job that iterates again now have the label `iterated_again`.
+One of the same run without it counts as unwritten, and is replaced. Test: `test_a_volume_that_a_cached_sweep_had_named_is_replaced_once`.

@@ -7,6 +7,7 @@ import h5py
 import msgspec
 import numpy as np
 import pytest
+from msgspec.structs import replace
 
 from nearhit.cluster.handle import Cluster
 from nearhit.recon.command.make_job import make_job
@@ -16,6 +17,7 @@ from nearhit.recon.upgrade.convert import converted
 from nearhit.recon.upgrade.formats import read_spec
 from nearhit.scans import open_scan
 from nearhit.scans.source import ScanSource
+from nearhit.scans.volumes import staging, writing
 from nearhit.state.ledger import finding_key
 from nearhit.state.records import JobRecord
 from tests.recon.jobs import TILT
@@ -95,6 +97,22 @@ def test_a_plain_exact_job_goes_on_and_a_cached_one_iterates_again(convert, rele
     exact, cached = convert(release, {}), convert(release, {"problem.tolerance": 0.1})
     assert exact.is_known_sound and exact.format == FORMAT
     assert cached.iterates_again and cached.problem == exact.problem and not cached.doubt
+
+
+def test_a_volume_that_a_cached_sweep_had_named_is_replaced_once(convert, tmp_path):
+    def write(job, epoch, value):
+        volume = replace(job.volumes[0], path=str(tmp_path / "v.h5"), shape=(1, 2, 2), slab=None)
+        staging.prepare(volume, "job.run")
+        if staging.begin(draft := staging.Draft(volume, "job.run", epoch), volume):
+            staging.check(volume)
+            (writer := writing.Writer(draft)).write(writing.Block(0, 0, np.full((2, 1, 2), value)))
+            writer.commit([0, 2])
+        with writing.open_volume(writing.finish(draft)) as written:
+            return written.read().mean()
+
+    assert write(convert("0.5.0", {}), 1, 1.0) == 1
+    iterating_again = convert("0.5.0", {"problem.tolerance": 0.1})
+    assert [write(iterating_again, epoch, float(epoch)) for epoch in (2, 3)] == [2, 2]
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="only the frames show it")

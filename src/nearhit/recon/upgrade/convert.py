@@ -8,6 +8,7 @@ from nearhit.recon.job.findings import prepared_job
 from nearhit.recon.job.spec import FORMAT, JobSpec
 from nearhit.recon.upgrade.faults import FAULTS, Remedy
 from nearhit.recon.upgrade.stored import StoredJob
+from nearhit.scans.volumes.spec import ITERATED_AGAIN
 from nearhit.state.ledger import finding_key
 from nearhit.state.records import JobRecord
 
@@ -43,6 +44,9 @@ def converted(
     if cured := found[Remedy.ITERATE_AGAIN]:
         notices.append(f"{began}, and {'; and '.join(cured)}, so its iterations are done again")
         spec = replace(spec, problem=replace(spec.problem, tolerance=None), iterates_again=True)
+        label = {ITERATED_AGAIN: record.run}
+        volumes = (replace(each, parameters=each.parameters | label) for each in spec.volumes)
+        spec = replace(spec, volumes=tuple(volumes))
     doubts = [spec.doubt] if spec.doubt else []
     if doubted := found[Remedy.DOUBT]:
         doubts.append(f"{began}, and {'; and '.join(doubted)}. Pass --overwrite to solve afresh")

@@ -13,6 +13,10 @@ SUFFIXES: dict[str, SaveFormat] = {".zarr": "zarr", ".tif": "tiff", ".tiff": "ti
 SUFFIXES |= dict.fromkeys((".h5", ".hdf5", ".hdf", ".nxs"), "h5")
 
 
+ITERATED_AGAIN = "iterated_again"
+"""A label that names the run, if its earlier release's iterations were given up."""
+
+
 class VolumeSpec(msgspec.Struct, frozen=True):
     """`shape` is (z, y, x) and `pixel_size` in micrometres. `parameters` is stored as JSON."""
 

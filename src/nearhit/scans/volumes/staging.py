@@ -5,7 +5,8 @@
 The command makes `RUN`, and each epoch makes a volume of its own in it. An epoch that hangs and
 wakes later can therefore write only to files that the next one has deleted. It can't make new ones
 once `RUN` is gone, and it can't publish: the next epoch first moves its volume away, and only one
-of those two renames succeeds.
+of those two renames succeeds. An epoch that has the very same voxels renames the whole draft to be
+its own instead, which fences the earlier one as well, and keeps the rows that are on the disk.
 """
 
 import errno
@@ -18,6 +19,7 @@ from collections.abc import Iterable, Iterator
 from contextlib import contextmanager, suppress
 from itertools import chain
 from pathlib import Path
+from typing import NamedTuple
 
 import msgspec
 import xxhash
@@ -30,7 +32,7 @@ from nearhit.scans.frames import in_threads
 from nearhit.scans.volumes import pyramid
 from nearhit.scans.volumes.formats import create_empty
 from nearhit.scans.volumes.reading import open_volume
-from nearhit.scans.volumes.spec import VolumeSpec
+from nearhit.scans.volumes.spec import ITERATED_AGAIN, VolumeSpec
 from nearhit.scans.volumes.target import check_replaceable, doubtful_places, swap, target_of
 
 _SPARE_BYTES = 1 << 20
@@ -49,6 +51,8 @@ class Layout(msgspec.Struct, frozen=True):
 
     spec: VolumeSpec
     offset: int
+    solve: str = ""
+    """Equal for two epochs of a run only if their voxels are. Empty if that is unknown."""
 
 
 @waits.on(waits.VOLUME)
@@ -71,6 +75,12 @@ class Draft(msgspec.Struct, frozen=True):
     def written(self) -> Path:
         """A folder with an empty file `START-STOP` for each range of rows that is on disk."""
         return self.folder / "written"
+
+    def committed(self) -> list[tuple[int, int]]:
+        """The ranges of rows that are on disk."""
+        nfs.refresh(self.written)
+        ends = (marker.name.partition("-") for marker in self.written.iterdir())
+        return [(int(start), int(stop)) for start, _, stop in ends]
 
     def layout(self) -> Layout:
         nfs.refresh_way_to(self.volume)
@@ -103,7 +113,7 @@ def check(spec: VolumeSpec, inputs: Iterable[str] = ()) -> None:
         for name in inputs:
             if Path(name).resolve().is_relative_to(target.resolve()):
                 raise NearhitError(f"the output {target} would replace the input {name}")
-        check_replaceable(spec)
+        check_replaceable(_over_what_it_gave_up(spec))
         _check_not_doubted_before(spec)
         with tempfile.TemporaryFile(dir=target.parent) as probe:
             probe.write(b"probe")
@@ -121,7 +131,7 @@ def _check_not_doubted_before(spec: VolumeSpec) -> None:
     """Or a scheduler that retries failed commands would make the same volume again and again."""
     job = spec.parameters.get("job")
     for place in doubtful_places(spec) if job and not spec.overwrite else ():
-        if _labels(place.path)[0].startswith(f"{job}."):
+        if _labels(place.path).run.startswith(f"{job}."):
             raise NearhitError(
                 f"{place.path} already holds this job's volume, which a check doubted; change the "
                 "options as that run advised, or pass --overwrite to solve it again"
@@ -173,50 +183,86 @@ def is_published(spec: VolumeSpec, run: str) -> bool:
 def published_path(spec: VolumeSpec, run: str) -> str | None:
     """The name that this run has given the volume, if any. It may have failed just after."""
     nfs.refresh_way_to(target_of(spec))
-    places, own = chain([spec], doubtful_places(spec)), (run, spec.pixel_size)
+    places, own = (
+        chain([spec], doubtful_places(spec)),
+        _Labels(run, spec.pixel_size, spec.parameters.get(ITERATED_AGAIN)),
+    )
     return next((place.path for place in places if _labels(place.path) == own), None)
 
 
 @waits.on(waits.VOLUME)
 def in_place_of_the_present(spec: VolumeSpec) -> VolumeSpec:
     """`--overwrite` is for the volume that is there now, and not for one that comes later."""
-    return msgspec.structs.replace(spec, replaces=_labels(spec.path)[0]) if spec.overwrite else spec
+    return (
+        msgspec.structs.replace(spec, replaces=_labels(spec.path).run) if spec.overwrite else spec
+    )
 
 
-def _labels(path: str) -> tuple[str, float | None]:
-    """A volume's run and pixel size."""
+def _over_what_it_gave_up(spec: VolumeSpec) -> VolumeSpec:
+    """A sweep may have named some volumes before its iterations were found unsound."""
+    if run := spec.parameters.get(ITERATED_AGAIN):
+        there = _labels(spec.path)
+        if there.run == run and not there.iterated_again:
+            return msgspec.structs.replace(spec, overwrite=True)
+    return spec
+
+
+class _Labels(NamedTuple):
+    run: str = ""
+    pixel_size: float | None = None
+    iterated_again: str | None = None
+
+
+def _labels(path: str) -> _Labels:
     if os.path.isfile(path) or os.path.isdir(path):
         with suppress(NearhitError), open_volume(path) as found:
-            return found.run or "", found.pixel_size
-    return "", None
+            return _Labels(found.run or "", found.pixel_size, found.parameters.get(ITERATED_AGAIN))
+    return _Labels()
 
 
 @waits.on(waits.VOLUME)
-def begin(draft: Draft, wanted: VolumeSpec, anew: bool = False) -> bool:
+def begin(draft: Draft, wanted: VolumeSpec, anew: bool = False, solve: str = "") -> bool:
     """Make the empty volume `wanted`, in place of earlier epochs' drafts. Harmless if repeated.
 
     False if there is nothing to write, since an earlier epoch has published its own and the
-    volume is not wanted `anew`.
+    volume is not wanted `anew`. An earlier draft of the same `solve` is taken over.
     """
     with explained(draft.spec):
         with suppress(FileNotFoundError):
             draft.folder.mkdir(exist_ok=True)
             for name, epoch in _epochs(draft).items():
+                if solve and epoch < draft.epoch:
+                    _take_over(msgspec.structs.replace(draft, epoch=epoch), draft, wanted, solve)
                 if epoch < draft.epoch:
                     _delete(draft.folder.with_name(name))
         if not anew and is_published(draft.spec, draft.run):
             return False
         _check_current(draft)
         if not (draft.folder / _LAYOUT).exists():
-            _create(draft, wanted)
+            _create(draft, wanted, solve)
     return True
 
 
-def _create(draft: Draft, wanted: VolumeSpec) -> None:
+def _take_over(earlier: Draft, draft: Draft, wanted: VolumeSpec, solve: str) -> None:
+    """Its epoch may be publishing it at this moment, so the volume is looked for afterwards."""
+    with suppress(OSError):
+        if (layout := earlier.layout()).solve == solve and layout.spec == _as_stored(wanted):
+            earlier.folder.rename(draft.folder)  # fails unless that is empty
+            if not draft.volume.exists():
+                _delete(draft.folder)
+                draft.folder.mkdir()
+            sync_folder(draft.folder.parent)
+
+
+def _as_stored(spec: VolumeSpec) -> VolumeSpec:
+    return msgspec.json.decode(msgspec.json.encode(spec), type=VolumeSpec)
+
+
+def _create(draft: Draft, wanted: VolumeSpec, solve: str) -> None:
     """Made apart and renamed, since a command that pauses here may wake after another has begun."""
     (made := draft.folder.with_name(f"{draft.epoch}.{os.urandom(4).hex()}")).mkdir()
     offset = create_empty(wanted, made / _VOLUME, draft.run)
-    (made / _LAYOUT).write_bytes(msgspec.json.encode(Layout(wanted, offset)))
+    (made / _LAYOUT).write_bytes(msgspec.json.encode(Layout(wanted, offset, solve)))
     (made / draft.written.name).mkdir()
     in_threads(_sync, [made, *made.rglob("*")])
     try:
@@ -235,7 +281,7 @@ def publish(draft: Draft, is_doubtful: bool = False) -> str:
     target = target_of(spec)
     _check_current(draft)
     try:
-        check_replaceable(spec)
+        check_replaceable(_over_what_it_gave_up(spec))
         if not is_doubtful:
             _check_none_came_meanwhile(draft)
     except NearhitError as error:
@@ -252,7 +298,7 @@ def publish(draft: Draft, is_doubtful: bool = False) -> str:
 
 def _check_none_came_meanwhile(draft: Draft) -> None:
     spec, job = draft.spec, draft.run.partition(".")[0]
-    there = "" if spec.replaces is None else _labels(spec.path)[0]
+    there = "" if spec.replaces is None else _labels(spec.path).run
     if there not in ("", spec.replaces) and there.partition(".")[0] != job:
         raise NearhitError(
             f"another job has written {spec.path} since this one was submitted; run the command "

@@ -14,7 +14,6 @@ from typing import NamedTuple
 import numpy as np
 
 from nearhit import waits
-from nearhit.cluster.disk import nfs
 from nearhit.cluster.disk.direct import is_direct, open_direct, write_at
 from nearhit.errors import NearhitError
 from nearhit.scans.frames import in_threads, read_at
@@ -146,9 +145,7 @@ class Writer:
     def complete(self) -> None:
         """Raise unless all rows are committed, and make those of a pyramid that no writer could."""
         written, seams = np.zeros(self._spec.shape[1], bool), set()
-        nfs.refresh(self._draft.written)
-        for marker in self._draft.written.iterdir():
-            start, stop = map(int, marker.name.split("-"))
+        for start, stop in self._draft.committed():
             written[start:stop] = True
             seams |= {start, stop}
         if not written.all():
