@@ -32,14 +32,14 @@ the `release` that first held the entry and, if something has taken its place, `
 | [When a result may be reused](decisions/reuse/README.md) | 13 |
 | [An iteration of `recon`](decisions/iteration/README.md) | 21 |
 | [State larger than memory](decisions/offloading/README.md) | 8 |
-| [The start and the end of a job](decisions/job/README.md) | 18 |
+| [The start and the end of a job](decisions/job/README.md) | 20 |
 | [Reading a scan](decisions/reading/README.md) | 7 |
 | [Real instruments](decisions/instruments/README.md) | 7 |
 | [Checking the geometry](decisions/geometry/README.md) | 12 |
 | [The cache in users' solvers](decisions/own-solver/README.md) | 17 |
 | [The cache across nodes](decisions/cache-sharing/README.md) | 9 |
 | [Saving](decisions/saving/README.md) | 8 |
-| [Failures](decisions/failures/README.md) | 11 |
+| [Failures](decisions/failures/README.md) | 12 |
 | [Clusters and their machines](decisions/cluster/README.md) | 12 |
 | [The code and its tests](decisions/code/README.md) | 4 |
 

@@ -13,7 +13,8 @@ import nearhit
 from nearhit import NearhitError
 from nearhit.cli.main import app
 from nearhit.recon.job import config
-from nearhit.recon.job.early_frames import EarlyFrames, Offer
+from nearhit.recon.job.early_frames import Offer
+from nearhit.recon.job.held_frames import HeldFrames
 from nearhit.scans import open_scan
 from nearhit.scans.corrections import Corrections, LeftOut
 from nearhit.scans.source import ScanSource
@@ -184,12 +185,12 @@ def test_a_wrong_list_is_refused(tmp_path, options, words):
 
 
 def test_frames_that_were_sent_early_are_numbered_past_the_skipped_ones():
-    source, early = ScanSource("s.h5", skip_proj="3"), EarlyFrames()
+    source, early = ScanSource("s.h5", skip_proj="3"), HeldFrames()
     early.offer = Offer(source, "stamp", (2, 7))
-    early.add(2, np.array([2, 4, 5, 6]))
+    early.add_early(2, np.array([2, 4, 5, 6]))
     corrections = Corrections(tuple(LeftOut("projection", number, "") for number in (3, 5)))
     job = msgspec.structs.replace(source, corrections=corrections)
-    assert early.take(job, "stamp") == {0: 2, 1: 4, 2: 6}
+    assert early.of(job, "stamp") == {0: 2, 1: 4, 2: 6}
 
 
 def test_a_job_takes_a_mask_and_a_list_from_a_parameter_file(tmp_path):

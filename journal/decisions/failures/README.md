@@ -11,5 +11,6 @@
 | [promises-from-outside](promises-from-outside.md) | Check the promises again with only what a user has | 0.1.0 | stands |
 | [quiet-failures](quiet-failures.md) | Any thread's error, or a standstill, ends the epoch | 0.2.0 | stands |
 | [recovery-without-a-coordinator](recovery-without-a-coordinator.md) | Any worker may start the next epoch | 0.1.0 | Replaced: Its turns and probes, by [many-peers](../cluster/many-peers.md) |
+| [redoing-only-what-was-lost](redoing-only-what-was-lost.md) | Frames outlast an epoch and move between nodes, a later epoch takes over a draft's committed rows, and an absent etcd no longer holds up its callers | 0.6.0 | stands |
 | [silence-and-starvation](silence-and-starvation.md) | Count silence only while we could have heard | 0.1.0 | Replaced: Its pulses and probes, by [many-peers](../cluster/many-peers.md) |
 | [waiting-for-an-absent-save](waiting-for-an-absent-save.md) | Wait for a save's holders as long as solving again would take, then start again and keep the old packs | 0.4.0 | stands |

@@ -19,7 +19,7 @@ from nearhit.questions import OpenQuestions
 from nearhit.recon.command import aliases, conflicts, exact_choice, found_shifts
 from nearhit.recon.command.begun_work import may_resume
 from nearhit.recon.command.caller import Caller
-from nearhit.recon.command.early_reading import EarlyReading
+from nearhit.recon.command.early_reading import LARGE_JOB_BYTES, EarlyReading, likely_memory
 from nearhit.recon.command.finding import Found, find_run
 from nearhit.recon.command.late_disks import LateDisks
 from nearhit.recon.command.new_job import Laps, NewJob
@@ -93,8 +93,9 @@ class _Command:
             self._cluster = cluster = self._launch.ready()
             reaching.check_releases(cluster)
             laps.end("nodes")
-            if scan.is_large:
-                early = EarlyReading(cluster, scan, self._stamp.text, options.nodes)
+            memory = likely_memory(scan, options)
+            if scan.is_large or memory >= LARGE_JOB_BYTES:
+                early = EarlyReading(cluster, scan, self._stamp.text, options.nodes, memory)
                 new.early_reading = self._stack.enter_context(closing(early))
             with self._stamp.unchanged():
                 self._asked = asked = Asked(cluster, scan, options, new.identity, self._initial)

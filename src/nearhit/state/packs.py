@@ -20,6 +20,7 @@ from typing import NamedTuple, Self
 
 import xxhash
 
+from nearhit import touched_memory
 from nearhit.cluster.disk.direct import open_direct, read_at, write_at
 from nearhit.cluster.disk.files import sync_folder
 from nearhit.cluster.disk.space import reserve
@@ -99,6 +100,8 @@ def whole_pages(size: int) -> int:
 
 def aligned_buffer(size: int = BLOCK_SIZE) -> memoryview:
     """Memory that direct I/O accepts, in huge pages where they are to be had."""
+    if (touched := touched_memory.take(size)) is not None:
+        return touched
     memory = mmap.mmap(-1, size, flags=mmap.MAP_PRIVATE | mmap.MAP_ANONYMOUS)
     with suppress(OSError):
         memory.madvise(mmap.MADV_HUGEPAGE)

@@ -21,7 +21,8 @@ from nearhit.cluster.jobs import Invitation
 from nearhit.cluster.membership.member import Member
 from nearhit.recon.command import early_reading, new_job, serving
 from nearhit.recon.job import relay_messages
-from nearhit.recon.job.early_frames import EarlyFrames, Offer
+from nearhit.recon.job.early_frames import Offer
+from nearhit.recon.job.held_frames import HeldFrames
 from nearhit.recon.job.scan_stamp import ScanStamp
 from nearhit.recon.worker import early_reading as helping
 from nearhit.scans import frames, open_scan
@@ -36,6 +37,16 @@ NODES = [Member(name=name, host=name, agent=("127.0.0.1", 1), cores=2) for name 
 BLIND = """
 from nearhit.recon.job import scan_stamp
 scan_stamp.file_status = lambda path: (0, 0, 0)
+
+import os
+from nearhit.recon.job.held_frames import HeldFrames
+
+def noting(self, first, frames, add=HeldFrames.add_early):
+    add(self, first, frames)
+    with open(f"{os.path.dirname(__file__)}/frames-{os.getpid()}", "ab") as file:
+        file.write(bytes(len(frames)))
+
+HeldFrames.add_early = noting
 """
 
 
@@ -143,12 +154,13 @@ def test_a_node_whose_sums_differ_measures_nothing(tmp_path):
     ],
 )
 def test_only_the_same_scan_takes_early_frames(changes, stamp, expected):
-    early, source = EarlyFrames(), ScanSource("s.h5", start_proj=4)
+    early, source = HeldFrames(), ScanSource("s.h5", start_proj=4)
     early.offer = Offer(source, "stamp", (4, 20))
-    early.add(6, np.arange(6, 9))
-    assert early.take(replace(source, **changes), stamp) == expected
-    early.add(6, np.arange(6, 9))
-    assert not early.take(source, "stamp")
+    early.add_early(6, np.arange(6, 9))
+    assert early.of(replace(source, **changes), stamp) == expected
+    early.drop()
+    early.add_early(6, np.arange(6, 9))
+    assert not early.of(source, "stamp")
 
 
 @pytest.fixture(params=["sees the scan", "blind"])
@@ -181,6 +193,9 @@ def test_a_job_gets_the_same_volume_from_early_frames_or_figures(
         nearhit.reconstruct(path, lamino_angle=TILT, out=tmp_path / name, **options)
         return read(tmp_path / name)
 
+    def have_all():
+        return sum(path.stat().st_size for path in tmp_path.glob("frames-*")) == 64
+
     def after(owner, name, then):
         call = getattr(owner, name)
         monkeypatch.setattr(owner, name, lambda *given: (call(*given), then(*given))[0])
@@ -188,11 +203,10 @@ def test_a_job_gets_the_same_volume_from_early_frames_or_figures(
     alone = solve("alone.h5", nodes=1)
     after(serving.Relay, "_serve", lambda _, request, __: fetched.append(request))
     if is_blind:
-        after(early_reading.EarlyReading, "_send", lambda *_: early.append("a node's frames"))
-        after(new_job, "make_job", lambda *_: wait_for(lambda: len(early) == 3, "the frames"))
+        after(new_job, "make_job", lambda *_: early.append(wait_for(have_all, "the frames")))
     else:
         after(early_reading, "_receive_figures", early.append)
         after(screening._Screening, "_keep_if_last", lambda *_: wait_for(early.copy, "figures"))
     np.testing.assert_array_equal(solve("helped.h5", cluster=cluster), alone)
     reads = [each for each in fetched if isinstance(each, relay_messages.Read)]
-    assert early and reads == [relay_messages.Read(41, 42)] * is_blind  # the lost frame moved it
+    assert early and not reads  # though the lost frame has moved the shares

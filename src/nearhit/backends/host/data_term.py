@@ -144,8 +144,7 @@ class DataTerm:
             and not backend.store.is_on_disk
             and self._distrusted is None
         ):
-            with_kernels = not fbp and backend.steps_on_host and backend.store.budget.roomy
-            return StreamedSpectra(backend, work, with_kernels and not backend.geometry.is_repacked)
+            return StreamedSpectra(backend, work)
         return StackedSpectra(backend, work, cuts)
 
     def _cleaned(

@@ -1,13 +1,16 @@
 """One node's work on whole planes."""
 
 from collections.abc import Callable
+from typing import NamedTuple
 
 import numpy as np
+from msgspec.structs import replace
 
 from nearhit.backends.host.arrays import SolveArrays
 from nearhit.backends.host.hardware import Hardware
 from nearhit.backends.host.node_rows import NodeRows
 from nearhit.backends.host.plane_stacks import PlaneStacks
+from nearhit.lamino.geometry import Geometry
 from nearhit.lamino.operators.planes import Planes
 from nearhit.lamino.operators.repacking import Repacking
 from nearhit.parallel import PhasedPool, parallel_map, split, threads_of
@@ -20,6 +23,14 @@ _TASKS_PER_THREAD = 4
 
 WithLags = Callable[[int, int, np.ndarray], None]
 """Takes a plane's number, a quadrant's, and an array for those lags."""
+
+
+class Kernels(NamedTuple):
+    """One node's, and all that they depend on."""
+
+    geometry: Geometry
+    owners: list[int]
+    by_plane: dict[int, np.ndarray]
 
 
 class NodePlanes:
@@ -72,6 +83,17 @@ class NodePlanes:
         """Other nodes may still be reading the last solve's planes, in memory that all share."""
         if follows_another and not self.is_streaming:
             self._local.team.barrier()
+
+    def made_kernels(self) -> Kernels:
+        """Only an offset scan's depend on where the axis lies."""
+        g = self._local.geometry
+        g = g if g.offset_scan else replace(g, axis=0.0, roll=0.0)
+        return Kernels(g, self.owners.tolist(), self.kernels)
+
+    def adopt_kernels(self, made: Kernels) -> None:
+        """Those of another backend on the same team and hardware, if they are this one's too."""
+        if made[:2] == self.made_kernels()[:2]:
+            self.kernels, self._has_kernels = made.by_plane, True
 
     def new_kernels(self) -> None:
         """Collective. Unless planes are repacked, the caller may `make_kernel` for each."""

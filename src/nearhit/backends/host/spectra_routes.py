@@ -14,6 +14,7 @@ import numpy as np
 from nearhit.backends.host.backend import HostBackend
 from nearhit.backends.host.plane_stacks import AtOwners
 from nearhit.spans import length
+from nearhit.state.offload.pager import in_memory
 from nearhit.team.exchange import Work
 from nearhit.team.socket_exchange import SocketExchange
 from nearhit.team.stacks import InMemory, Stack
@@ -41,33 +42,24 @@ class StackedSpectra:
 
 
 class StreamedSpectra:
-    """Between machines, they travel while later frames are read.
+    """Between machines, they travel while later frames are read."""
 
-    The links then set the pace, so `with_kernels` the cores use their spare time to make those.
-    """
-
-    def __init__(self, backend: HostBackend, work: Work, with_kernels: bool) -> None:
+    def __init__(self, backend: HostBackend, work: Work) -> None:
         backend, g = backend, backend.geometry
         self._planes, self._exchange = planes, exchange = (
             backend.planes.stacks.planes(),
             backend.planes.exchange,
         )
         assert isinstance(planes, InMemory) and isinstance(exchange, SocketExchange)
-        if with_kernels:
-            backend.planes.new_kernels()
-
-        def backproject(plane: int, spectrum: np.ndarray, out: np.ndarray) -> None:
-            work(plane, spectrum, out)
-            if with_kernels:
-                backend.planes.make_kernel(plane)
-
         source = Layout(backend.local.partition.angles, (g.padded_width,), np.complex64)
         target = Layout(backend.local.partition.rows, (2, g.n), np.float32)
         owners, answers = (
             backend.local.partition.owner_of(np.arange(g.planes)),
             list(planes.spread.local),
         )
-        self._trip = exchange.start(owners, source, backproject, target, answers, paced=True)
+        self._trip = exchange.start(
+            owners, source, work, target, answers, paced=True, empty=in_memory
+        )
         self._shape = g.planes, length(backend.local.angles), g.padded_width
         self._sending: dict[int, list[Future[None]]] = {}  # by the thread that filled the batch
         self.spectra: AtOwners = dict(zip(self._trip.own, self._trip.sources, strict=True))

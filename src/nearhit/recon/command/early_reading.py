@@ -13,6 +13,7 @@ from dataclasses import dataclass, field
 from functools import partial
 
 import numpy as np
+from msgspec.structs import replace
 
 from nearhit.checks.screening.sweep import Figures, Piece, Readers, Sweep, SweepOrder, read_here
 from nearhit.cluster.handle import Cluster
@@ -24,6 +25,7 @@ from nearhit.jobs.client import reaching
 from nearhit.jobs.queue.room import solving_nodes
 from nearhit.parallel import split
 from nearhit.recon.job.early_frames import Measure, Measured, Offer, Reply
+from nearhit.recon.job.options import Options
 from nearhit.recon.job.packing import pack
 from nearhit.scans.frames import in_threads, thread_count
 from nearhit.scans.scan import Scan
@@ -31,9 +33,21 @@ from nearhit.wire import Address, WireError
 from nearhit.wire.connection import Connection
 from nearhit.wire.server import Server
 
+LARGE_JOB_BYTES = 64 << 30
+"""Such a job's nodes gain by touching its memory ahead, even if it has no file to read."""
+_SOLVE_VOXEL_BYTES = 40
+_BACKPROJECTION_VOXEL_BYTES = 12
 _MOST_HELPERS = 128
 _ANSWER_SECONDS = 5.0
 _HELPER_BYTES, _THREAD_BYTES, _PIXEL_BYTES = 128 << 20, 96 << 20, 48
+
+
+def likely_memory(scan: Scan, options: Options) -> int:
+    """Rather too little than too much, since the grid is known only after the survey."""
+    slices = options.slices if isinstance(options.slices, int) else 0
+    is_direct = options.reconstruction_type == "fbp"
+    voxels = slices * scan.width**2 * (not options.approximate_region)
+    return voxels * (_BACKPROJECTION_VOXEL_BYTES if is_direct else _SOLVE_VOXEL_BYTES)
 
 
 @dataclass
@@ -49,8 +63,11 @@ class _Round:
 class EarlyReading:
     """Does nothing until `screening`. The nodes drop frames that no job has taken by `close`."""
 
-    def __init__(self, cluster: Cluster, scan: Scan, stamp: str, most_nodes: int | None) -> None:
-        self._cluster, self._scan = cluster, scan
+    def __init__(
+        self, cluster: Cluster, scan: Scan, stamp: str, most_nodes: int | None, memory: int = 0
+    ) -> None:
+        """`memory` is about what the job will take on all its nodes together."""
+        self._cluster, self._scan, self._memory = cluster, scan, memory
         self._offer = Offer(scan.source, stamp, (scan.chosen.start, scan.chosen.stop))
         self._most_nodes = min(most_nodes or scan.width, scan.width // 2)
         self._server: Server | None = None
@@ -59,8 +76,8 @@ class EarlyReading:
         self._round: _Round | None = None
         self._is_screened = self._is_closed = False
         self._changed = threading.Condition()
-        # More senders would take the cores from the screening, which the whole job waits for.
-        self._sending = threading.Semaphore(max(thread_count() // 2, 1))
+        # More would take the cores from the screening, which the whole job waits for.
+        self._packing = threading.Semaphore(max(thread_count() // 2, 1))
 
     @contextmanager
     def screening(self) -> Iterator[Readers]:
@@ -85,6 +102,7 @@ class EarlyReading:
             here, count = machine_identity(), len(self._scan.angles)
             if invited := [node for node in helpers if node.host != here and self._fits(node)]:
                 self._to_read, self._to_measure = _shares(team, count), _shares(helpers, count)
+                self._offer = replace(self._offer, memory=self._memory // len(team))
                 self._server = reaching.serve(invited, self._cluster.secret, self._serve)
                 arguments = invited, self._server.address, self._cluster.secret
                 threading.Thread(target=_invite, args=arguments, daemon=True).start()
@@ -125,8 +143,8 @@ class EarlyReading:
         elif (self._scan.projections.stack.decoded_together or (1, 1))[0] == 1:
             with suppress(NearhitError):  # screening meets the same frame
                 self._send(link, self._to_read[name], reply.room)
-            with self._changed:
-                self._changed.wait_for(lambda: self._is_closed)
+        with self._changed:  # until then the node keeps what it has made ready
+            self._changed.wait_for(lambda: self._is_closed)
 
     def _have_measured(self, link: Connection, share: slice) -> None:
         now = None
@@ -149,14 +167,13 @@ class EarlyReading:
     def _send(self, link: Connection, share: slice, room: int) -> None:
         link.settimeout(_ANSWER_SECONDS)
         for start, stop in self._scan.projections.only(share).batches():
-            with self._sending:
+            with self._packing:
                 if room <= 0 or self._is_closed:
                     return
                 frames = self._scan.read_raw(share.start + start, share.start + stop)
-                link.send(self._offer.chosen[0] + share.start + start, pack([frames]))
-                room -= frames.nbytes
+                packed, room = pack([frames]), room - frames.nbytes
                 del frames
-                link.receive(bool)
+            link.send(self._offer.chosen[0] + share.start + start, packed)
 
 
 def _receive_figures(link: Connection) -> tuple[Piece, Figures]:

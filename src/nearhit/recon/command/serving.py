@@ -2,6 +2,7 @@
 
 import threading
 from collections.abc import Sequence
+from importlib.metadata import version
 from typing import NamedTuple
 
 import msgspec
@@ -15,7 +16,7 @@ from nearhit.questions import OpenQuestions
 from nearhit.recon.job import relay_messages as asked
 from nearhit.recon.job.findings import Findings
 from nearhit.recon.job.initial import GivenInitial
-from nearhit.recon.job.packing import pack, unpack
+from nearhit.recon.job.packing import pack, unpack_voxels
 from nearhit.recon.job.run_report import RunReport
 from nearhit.recon.job.scan_stamp import ScanStamp
 from nearhit.recon.job.spec import JobSpec
@@ -45,6 +46,7 @@ class Relay(Answerer[RunReport]):
         self._naming = threading.Lock()
         """A node that has given up on a request sends it again, perhaps while it is served."""
         self._writers: dict[tuple[str, str, int], writing.Writer] = {}
+        self._blocks: set[tuple[object, ...]] = set()
 
     def error_of(self, registry: Registry, run: str) -> NearhitError | None:
         questions = Findings(registry, run).questions.get()
@@ -70,17 +72,22 @@ class Relay(Answerer[RunReport]):
                 return self._files.stamp.renew(self._files.scan).encode()
             case asked.CheckScan(stamp):
                 self._files.stamp.check(stamp)
-            case asked.Begin(draft, wanted):
-                with self._naming:
-                    return bytes([staging.begin(self._own(draft), self._placed(wanted))])
+            case asked.Begin(draft, wanted, solve):
+                with self._naming, staging.explained((own := self._own(draft)).spec):
+                    solve = solve and f"{solve} of {version('nearhit')}"
+                    is_due = staging.begin(own, self._placed(wanted), solve=solve)
+                    return msgspec.msgpack.encode(own.committed() if is_due else None)
             case asked.CheckDraft(draft):
                 with staging.explained(draft.spec):
                     self._own(draft).layout()
             case asked.Write(draft, y0, z0):
                 with self._working:
-                    self._writer(draft).write(writing.Block(y0, z0, *unpack(payload)))
-            case asked.Commit(draft, cuts):
-                self._writer(draft).commit(cuts)
+                    self._writer(draft).write(writing.Block(y0, z0, unpack_voxels(payload)))
+                self._blocks.add((*_key(draft), y0, z0))
+            case asked.Commit(draft, cuts, blocks):
+                writer = self._writer(draft)
+                if self._blocks.issuperset((*_key(draft), *block) for block in blocks):
+                    writer.commit(cuts)
             case asked.Finish(draft, is_doubtful):
                 with self._naming:
                     return writing.finish(self._own(draft), is_doubtful).encode()
@@ -110,9 +117,13 @@ class Relay(Answerer[RunReport]):
         return replace(volume, path=own.path, format=own.format)
 
     def _writer(self, draft: Draft) -> writing.Writer:
-        if (key := (draft.spec.path, draft.run, draft.epoch)) not in self._writers:
+        if (key := _key(draft)) not in self._writers:
             self._writers.setdefault(key, writing.Writer(self._own(draft)))
         return self._writers[key]
+
+
+def _key(draft: Draft) -> tuple[str, str, int]:
+    return draft.spec.path, draft.run, draft.epoch
 
 
 class Collector(Relay):

@@ -18,8 +18,8 @@ class FetchedFrames:
 
     The link then stays busy while the nodes examine the scan and set up. Once `room` bytes are
     taken, other frames are fetched whenever they are read.
-    `stamp` is the scan's, at which the command is to vouch for them all. `early` frames have
-    come already.
+    `stamp` is the scan's, at which the command is to vouch for them all. `held` has those
+    that have come already, and takes the new ones.
     """
 
     def __init__(
@@ -29,11 +29,11 @@ class FetchedFrames:
         batches: list[range],
         room: int,
         threads: int,
-        early: dict[int, np.ndarray] | None = None,
+        held: dict[int, np.ndarray] | None = None,
     ) -> None:
         self._commands, self.stamp, self._batches, self._room = commands, stamp, batches, room
         self._kept: dict[range, Future[np.ndarray]] = {}
-        self._early = early or {}
+        self._held = {} if held is None else held
         self._lock = threading.Lock()
         for _ in range(threads if room else 0):
             threading.Thread(target=self._read_ahead, name="fetch", daemon=True).start()
@@ -55,7 +55,7 @@ class FetchedFrames:
 
     def close(self) -> None:
         with self._lock:
-            self._room, self._kept, self._early = 0, {}, {}
+            self._room, self._kept, self._held = 0, {}, {}
 
     def _read_ahead(self) -> None:
         for batch in self._batches:
@@ -79,13 +79,17 @@ class FetchedFrames:
         return kept
 
     def _obtain(self, batch: range) -> np.ndarray:
-        held = self._early
-        if not (frames := {at: held.pop(at) for at in batch if at in held}):
-            return self._fetch(batch.start, batch.stop)
-        if missing := [at for at in batch if at not in frames]:
-            frames.update(enumerate(self._fetch(missing[0], missing[-1] + 1), missing[0]))
-        in_order = [frames[at] for at in batch]
-        return np.stack(in_order) if len(batch) > 1 else in_order[0][None]
+        held = self._held
+        found = {at: frame for at in batch if (frame := held.get(at)) is not None}
+        if not found:
+            frames = self._fetch(batch.start, batch.stop)
+        else:
+            if missing := [at for at in batch if at not in found]:
+                found.update(enumerate(self._fetch(missing[0], missing[-1] + 1), missing[0]))
+            in_order = [found[at] for at in batch]
+            frames = np.stack(in_order) if len(batch) > 1 else in_order[0][None]
+        held.update(enumerate(frames, batch.start))
+        return frames
 
     def _fetch(self, start: int, stop: int) -> np.ndarray:
         return unpack(self._commands.ask(asked.Read(start, stop)).content)[0]

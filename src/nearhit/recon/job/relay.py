@@ -18,7 +18,7 @@ from nearhit.jobs.records import JobRecords, Orders
 from nearhit.jobs.worker.commands import CommandGone, Commands
 from nearhit.jobs.worker.link import Link
 from nearhit.recon.job import relay_messages as asked
-from nearhit.recon.job.packing import pack
+from nearhit.recon.job.packing import pack_voxels
 from nearhit.recon.job.spec import FORMAT, JobSpec
 from nearhit.scans.volumes import staging, writing
 from nearhit.scans.volumes.spec import VolumeSpec
@@ -27,8 +27,11 @@ from nearhit.team.mesh import Mesh
 from nearhit.wire import Address
 
 _PROMPT_SECONDS = 1.0
-_CONNECTIONS = 16
-"""To the command, from all nodes together, unless there are more nodes."""
+_ROUNDED_FROM_BYTES = 256 << 20
+"""So large a volume of a cached job travels rounded. A smaller one would gain under a second."""
+_CONNECTIONS = 48
+"""To the command, from all nodes together, unless there are more nodes. Each waits for an answer
+before it sends again, so one alone leaves a node's link idle for most of the time."""
 
 
 def connections_of(node: Member, mesh: Mesh) -> int:
@@ -40,16 +43,21 @@ def connections_of(node: Member, mesh: Mesh) -> int:
 class RelayedWriter:
     """A `Writer` on the command's machine."""
 
-    def __init__(self, commands: Commands, draft: Draft, connections: int) -> None:
+    def __init__(self, commands: Commands, draft: Draft, connections: int, may_round: bool) -> None:
+        self._may_round = may_round
         self._commands, self._draft, self.connections = commands, draft, connections
         self.served_by: set[Address] = set()
+        self._blocks: list[tuple[int, int]] = []
 
     def write(self, block: writing.Block) -> None:
         request = asked.Write(self._draft, block.y0, block.z0)
-        self.served_by.add(self._commands.ask(request, pack([block.values])).command)
+        payload = pack_voxels(block.values, self._may_round)
+        self.served_by.add(self._commands.ask(request, payload).command)
+        self._blocks.append((block.y0, block.z0))
 
     def commit(self, cuts: Sequence[int]) -> None:
-        self.served_by.add(self._commands.ask(asked.Commit(self._draft, list(cuts))).command)
+        request, self._blocks = asked.Commit(self._draft, list(cuts), self._blocks), []
+        self.served_by.add(self._commands.ask(request).command)
 
 
 VolumeSink = writing.Writer | RelayedWriter
@@ -64,6 +72,8 @@ class Files(Link):
     ) -> None:
         super().__init__(job_records, secret, mesh)
         self._connections = connections_of(node, mesh)
+        is_large = 4 * math.prod(spec.volumes[0].shape) >= _ROUNDED_FROM_BYTES
+        self._may_round = is_large and spec.problem.tolerance is not None
         self._latest: tuple[tuple[Address, ...], JobSpec] = (), spec
 
     def _on_new_command(self, orders: Orders) -> None:
@@ -116,15 +126,16 @@ class Files(Link):
     def _find_collector(self) -> Address | None:
         return None if self._orders.has_scan else self.commands.find_collector()
 
-    def begin(self, draft: Draft, wanted: VolumeSpec) -> bool:
+    def begin(self, draft: Draft, wanted: VolumeSpec, solve: str) -> asked.Committed:
         """The run's folder here may be an earlier command's, and the present one elsewhere."""
         if self._sees(draft):
             with suppress(WriteForbidden):
                 is_due = staging.begin(draft, wanted)
                 if not (is_due and self._commands_lack(draft)):
-                    return is_due
+                    return [] if is_due else None
                 shutil.rmtree(draft.folder, ignore_errors=True)
-        return any(self.commands.ask(asked.Begin(draft, wanted)).content)
+        answer = self.commands.ask(asked.Begin(draft, wanted, solve)).content
+        return msgspec.msgpack.decode(answer, type=asked.Committed)  # type: ignore[no-any-return]
 
     def write(self, draft: Draft, write_and_commit: Callable[[VolumeSink], None]) -> None:
         """Repeated if the command changes meanwhile, since its machine may have lost power."""
@@ -133,7 +144,8 @@ class Files(Link):
                 return write_and_commit(writing.Writer(draft))
         while True:
             try:
-                write_and_commit(relayed := RelayedWriter(self.commands, draft, self._connections))
+                relayed = RelayedWriter(self.commands, draft, self._connections, self._may_round)
+                write_and_commit(relayed)
             except NearhitError:
                 if not self._mesh.ended.is_set() and self._commands_lack(draft):
                     if self.commands.find_collector():
@@ -141,7 +153,7 @@ class Files(Link):
                     self._mesh.end("the volume was begun on another machine than its command's")
                     self._mesh.check()
                 raise
-            if len(relayed.served_by) == 1:
+            if len(relayed.served_by) <= 1:
                 return None
 
     def finish(self, draft: Draft, is_doubtful: bool) -> str:

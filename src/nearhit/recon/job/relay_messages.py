@@ -6,6 +6,9 @@ from nearhit.jobs import messages
 from nearhit.scans.volumes.spec import VolumeSpec
 from nearhit.scans.volumes.staging import Draft
 
+Committed = list[tuple[int, int]] | None
+"""The ranges of a draft's rows that need not be written. None if the volume has its name."""
+
 
 class GetReferences(msgspec.Struct, tag=True):
     pass
@@ -32,8 +35,11 @@ class CheckScan(msgspec.Struct, tag=True):
 
 
 class Begin(msgspec.Struct, tag=True):
+    """The answer is what is `Committed` of it."""
+
     draft: Draft
     wanted: VolumeSpec
+    solve: str = ""
 
 
 class CheckDraft(msgspec.Struct, tag=True):
@@ -51,8 +57,12 @@ class Write(msgspec.Struct, tag=True):
 
 
 class Commit(msgspec.Struct, tag=True):
+    """Only the command that has written these blocks heeds it. Another can't vouch for them."""
+
     draft: Draft
     cuts: list[int]
+    blocks: list[tuple[int, int]]
+    """Their `y0` and `z0`."""
 
 
 class Finish(msgspec.Struct, tag=True):

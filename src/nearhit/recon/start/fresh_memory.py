@@ -2,11 +2,22 @@
 
 from contextlib import AbstractContextManager
 
+import psutil
+
+from nearhit import touched_memory
 from nearhit.backends.cpu.passes import Cached
 from nearhit.backends.host.backend import HostBackend
+from nearhit.cluster.membership.member import Member
 from nearhit.engine.iteration import Engine
+from nearhit.recon.job.held_frames import memory_of
 from nearhit.state.offload.first_touch import touching
 from nearhit.state.saves.saver import Saver
+
+
+def touch_ahead(node: Member, size: int) -> None:
+    """Before there is a budget, and so within half of what the node has and of what is free."""
+    free = memory_of(node) * psutil.virtual_memory().available // psutil.virtual_memory().total
+    touched_memory.fill(min(size, free // 2), max(node.cores // 2, 1))
 
 
 def touch_state(backend: HostBackend, engine: Engine) -> AbstractContextManager[None]:

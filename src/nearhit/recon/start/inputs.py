@@ -14,8 +14,8 @@ from nearhit.jobs.worker.commands import Commands
 from nearhit.lamino.solver.placing import Box
 from nearhit.parallel import split
 from nearhit.recon.job import relay_messages as asked
-from nearhit.recon.job.early_frames import EarlyFrames, room_for_frames
 from nearhit.recon.job.fetched_frames import FetchedFrames
+from nearhit.recon.job.held_frames import HeldFrames, hand_over, room_for_frames
 from nearhit.recon.job.initial import open_initial
 from nearhit.recon.job.packing import unpack
 from nearhit.recon.job.relay import connections_of
@@ -45,16 +45,20 @@ class Inputs:
     """One worker's, for one epoch. A request waits for the command if that has gone."""
 
     def __init__(
-        self, spec: JobSpec, commands: Commands, mesh: Mesh, node: Member, early: EarlyFrames | None
+        self, spec: JobSpec, commands: Commands, mesh: Mesh, team: list[Member], held: HeldFrames
     ) -> None:
         self._spec, self._commands, self._mesh = spec, commands, mesh
-        self._node, self._early = node, early
+        self._team, self._node, self._held = team, team[mesh.rank], held
         self._fetched: FetchedFrames | None = None
         self._preparer: Preparer | None = None
 
     def preparer(self, last_use: bool = False) -> Preparer:
         """Collective. It is kept until its last use."""
-        preparer = self._preparer or Preparer(self._spec.source, self._shared_references())
+        spec = self._spec
+        if not (preparer := self._preparer):
+            preparer = Preparer(spec.source, self._shared_references())
+            held = self._held.of(spec.source, spec.scan_stamp)
+            hand_over(held, len(spec.problem.geometry.angles), self._team, self._mesh)
         self._preparer = None if last_use else preparer
         return preparer
 
@@ -134,12 +138,9 @@ class Inputs:
         mine = range(len(g.angles))[split(len(g.angles), mesh.size)[mesh.rank]]
         pixels = g.height * g.width * self._spec.source.bin_factor**2
         cuts = [mine[each] for each in batches(len(mine), _FETCHED_PIXELS // pixels)]
-        early = self._early.take(self._spec.source, stamp) if self._early else None
-        if self._spec.source.corrections and self._spec.source.corrections.spare_rows:
-            early = None  # they were sent before the shifts were known, and lack rows
-        room = room_for_frames(self._node)
+        held, room = self._held.of(self._spec.source, stamp), room_for_frames(self._node)
         return FetchedFrames(
-            self._commands, stamp, cuts, room, connections_of(self._node, mesh), early
+            self._commands, stamp, cuts, room, connections_of(self._node, mesh), held
         )
 
     def _drop_frames(self) -> None:

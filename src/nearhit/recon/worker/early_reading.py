@@ -2,11 +2,12 @@
 
 import logging
 import threading
-from contextlib import ExitStack, closing, suppress
+from contextlib import ExitStack, suppress
 from functools import partial
 
 import numpy as np
 
+from nearhit import touched_memory
 from nearhit.checks.screening.ordered_sweeps import sweep_for
 from nearhit.checks.screening.sweep import Piece, Sweep
 from nearhit.cluster.handle import Cluster
@@ -14,18 +15,13 @@ from nearhit.cluster.jobs import Invitation
 from nearhit.errors import NearhitError
 from nearhit.libc import limit_heaps, trim_heaps
 from nearhit.parallel import parallel_map
-from nearhit.recon.job.early_frames import (
-    EarlyFrames,
-    Measure,
-    Measured,
-    Offer,
-    Reply,
-    room_for_frames,
-)
+from nearhit.recon.job.early_frames import Measure, Measured, Offer, Reply
+from nearhit.recon.job.held_frames import HeldFrames, room_for_frames
 from nearhit.recon.job.packing import unpack
 from nearhit.recon.job.scan_stamp import ScanStamp
 from nearhit.recon.job.spec import JobSpec
 from nearhit.recon.job.synthetic import open_any
+from nearhit.recon.start.fresh_memory import touch_ahead
 from nearhit.scans.scan import Scan
 from nearhit.wire import WireError
 from nearhit.wire.connection import Connection
@@ -40,17 +36,21 @@ class EarlyReading:
     """Serves one invitation on its own thread. A failure only leaves the command more to do."""
 
     def __init__(self, invitation: Invitation) -> None:
-        self._invitation, self.frames = invitation, EarlyFrames()
+        self._invitation, self.frames = invitation, HeldFrames()
+        self._has_its_job = False
         limit_heaps(invitation.node.cores + 1)
         self._thread = threading.Thread(target=self._run, name="early reading", daemon=True)
         self._thread.start()
 
-    def is_for(self, spec: JobSpec) -> bool:
-        return bool((offer := self.frames.offer) and offer.is_of(spec.source, spec.scan_stamp))
+    def hand_to(self, spec: JobSpec) -> bool:
+        """Whether it is that job's scan. The frames and the touched memory are then the job's."""
+        offer = self.frames.offer
+        self._has_its_job = bool(offer and offer.is_of(spec.source, spec.scan_stamp))
+        return self._has_its_job
 
     def end(self) -> bool:
         """False if it is stuck in the scan, where it may hold a lock that other scans need."""
-        self.frames.close()
+        self.frames.drop()
         if not self.frames.offer:  # it may be trying to connect, and will go no further
             return True
         self._thread.join(_ENDING_SECONDS)
@@ -61,17 +61,21 @@ class EarlyReading:
             self._serve()
         except (WireError, NearhitError) as error:
             log.info("the help with a scan has ended: %s", error)
+        if self.frames.offer and not self._has_its_job:
+            self.frames.drop()
+            touched_memory.release()
         trim_heaps()
 
     def _serve(self) -> None:
         invitation, node = self._invitation, self._invitation.node
-        with closing(self.frames), ExitStack() as stack:
+        with ExitStack() as stack:
             secret = Cluster.open(invitation.cluster).secret
             link = stack.enter_context(Connection.open(invitation.command, secret))
             self.frames.fed_by(link.close)
             link.settimeout(_LONGEST_WAIT)
             link.send(node.name)
             self.frames.offer = offer = link.receive(Offer)[0]
+            touch_ahead(node, offer.memory)
             scan = _own_copy(offer, stack)
             link.send(Reply(bool(scan), room_for_frames(node)))
             if scan:
@@ -91,8 +95,7 @@ class EarlyReading:
     def _keep(self, link: Connection) -> None:
         while True:
             first, _ = link.receive(int)
-            self.frames.add(first, unpack(link.receive_bytes())[0])
-            link.send(True)
+            self.frames.add_early(first, unpack(link.receive_bytes())[0])
 
 
 def _own_copy(offer: Offer, stack: ExitStack) -> Scan | None:

@@ -3,6 +3,7 @@
 import os
 import time
 from collections.abc import Callable
+from concurrent.futures import Executor, Future, ThreadPoolExecutor
 from contextlib import AbstractContextManager, ExitStack, closing, suppress
 from functools import partial
 from operator import call
@@ -13,11 +14,13 @@ import msgspec
 import numpy as np
 import xxhash
 
+from nearhit import touched_memory
 from nearhit.backends.choice import backend_for, warm_up
 from nearhit.backends.errors import DeviceFailed, DeviceUnfit
 from nearhit.backends.host.arrays import DATA_TERM, START
 from nearhit.backends.host.backend import HostBackend
 from nearhit.backends.host.hardware import Hardware
+from nearhit.backends.host.node_planes import Kernels
 from nearhit.backends.host.zooming import Shadows
 from nearhit.cache.remote.fetch import SOCKETS_ONLY_VARIABLE
 from nearhit.cluster.registry.base import RegistryUnavailable
@@ -38,11 +41,13 @@ from nearhit.lamino.geometry import Geometry
 from nearhit.lamino.solver.exterior import Exterior
 from nearhit.libc import keep_freed_arrays, return_freed_arrays
 from nearhit.parallel import parallel_map
-from nearhit.recon.job.early_frames import EarlyFrames
 from nearhit.recon.job.findings import Findings
+from nearhit.recon.job.held_frames import HeldFrames
+from nearhit.recon.job.prepared import PreparedJob
 from nearhit.recon.job.relay import Files
 from nearhit.recon.job.spec import FORMAT, JobSpec
 from nearhit.recon.queue.capacity import (
+    Room,
     agree_on_room,
     must_share_files,
     needs_of,
@@ -80,13 +85,15 @@ class Epoch(BaseEpoch):
     unfit = (*BaseEpoch.unfit, DeviceUnfit)
 
     def __init__(self, seat: Seat, spec: JobSpec) -> None:
-        cluster, job, record, team, mesh, _, early = seat
-        early = early if isinstance(early, EarlyFrames) else None
+        cluster, job, record, team, mesh, _, held = seat
+        self._held = held if isinstance(held, HeldFrames) else HeldFrames()
+        self._saves_begun = 0
         job_records, node = JobRecords(cluster.registry, job), team.members[mesh.rank]
         self._files = Files(spec, job_records, cluster.secret, mesh, node)
-        self._inputs = Inputs(spec, self._files.commands, mesh, node, early)
+        self._inputs = Inputs(spec, self._files.commands, mesh, team.members, self._held)
         super().__init__(seat, spec.problem.iterations, self._files)
         self._spec, self._hosts = spec, [member.host for member in team.members]
+        self._scratch = Path(node.data_dir) / "scratch" / job
         self._findings = Findings(cluster.registry, record.run)
         self._examination = Examination(cluster, job, spec, self._findings, team.members, mesh)
         self._previews = Previews(cluster.registry, self._progress, mesh)
@@ -103,34 +110,69 @@ class Epoch(BaseEpoch):
         ):
             return self._mesh.barrier()
         warm_up(self._orders.settings.device, self._mesh, self._hosts)
-        self._prepared = self._examination.run(self._inputs)
+        self._examine()
         self._work(time.perf_counter() - began)
+
+    def _examine(self) -> None:
+        """It leaves most cores and all links idle, so the kernels are made beside it."""
+        ahead: list[Future[Kernels | None]] = []
+        with ThreadPoolExecutor(1, "kernels") as beside, ExitStack() as stack:
+            stack.push(self._end_on_failure)
+            self._prepared = self._examination.run(
+                self._inputs, lambda: ahead.append(beside.submit(self._make_expected_kernels))
+            )
+            self._kernels = ahead[0].result() if ahead else None
+
+    def _make_expected_kernels(self) -> Kernels | None:
+        """Collective. They serve unless the axis that is found changes the grid."""
+        expected, members = PreparedJob.expected(self._spec), self._team.members
+        if expected.zoom or expected.problem.direct or any(node.memory for node in members):
+            return None
+        with ExitStack() as stack:
+            stack.push(self._end_on_failure)
+            if self._mesh.share(self._orders.settings.device, str) != "cpu":
+                return None
+            room = self._agree_on_room(expected)
+            growth = first_growth(expected.geometry, members, room)
+            if not (budget := room.budget_at(growth)).roomy:
+                return None
+            store = stack.enter_context(closing(BandStore(budget, self._scratch)))
+            backend = self._new_backend(expected, expected.geometry, store, growth)
+            stack.enter_context(closing(backend))
+            stack.push(self._end_on_failure)  # before the backend waits for its threads
+            backend.make_kernels()
+            self._mesh.barrier()
+            return backend.planes.made_kernels()
+
+    def _agree_on_room(self, prepared: PreparedJob) -> Room:
+        members, copies = self._team.members, self._copies
+        return agree_on_room(self._cluster, self._job, prepared, members, self._mesh, copies)
 
     def _work(self, examining: float) -> None:
         mesh, problem = self._mesh, self._prepared.problem
         with ExitStack() as stack:
             stack.push(self._end_on_failure)
-            scratch = Path(self._node.data_dir) / "scratch" / self._job
             self._shed_small_nodes()
-            members, copies = self._team.members, self._copies
-            self._room = agree_on_room(
-                self._cluster, self._job, self._prepared, members, mesh, copies
-            )
-            growth = first_growth(problem.geometry, members, self._room)
+            self._room = self._agree_on_room(self._prepared)
+            growth = first_growth(problem.geometry, self._team.members, self._room)
             budget = self._room.budget_at(growth)
+            stack.callback(touched_memory.release)
+            if not budget.roomy:
+                touched_memory.release()
             share = share_of(self._prepared, self._team.members, self._node)
             stack.enter_context(claiming(self._cluster, self._node, *share))
             is_short_of_disk = mesh.share(self._leads and self._is_short_of_disk(budget), bool)
-            store = stack.enter_context(closing(BandStore(budget, scratch)))
+            store = stack.enter_context(closing(BandStore(budget, self._scratch)))
             phases = {"examine": examining}
-            self._shadows = (
-                None if self._record.saved else self._cast_shadows(store, scratch, phases)
-            )
-            backend = self._new_backend(problem.geometry, store, growth)
+            self._shadows = None if self._record.saved else self._cast_shadows(store, phases)
+            backend = self._new_backend(self._prepared, problem.geometry, store, growth)
             self._backend = stack.enter_context(closing(backend))
+            if self._kernels and backend.steps_on_host and budget.roomy:
+                backend.planes.adopt_kernels(self._kernels)
             backend.timer.seconds.update(phases)
-            if self._shadows:
-                mesh.barrier()  # or a quick node's planes might reach the coarse solve's exchange
+            if self._shadows or self._kernels:
+                mesh.barrier()  # or a quick node's planes might reach the earlier exchange
+            self._kernels = None
             stack.push(self._end_on_failure)  # before the backend waits for its threads
             self._engine = Engine(backend.suited(problem), self._spec.survey, backend, mesh)
             gathers = bool(self._spec.gathered)
@@ -155,6 +197,7 @@ class Epoch(BaseEpoch):
                 tally.initial_dropped |= self._engine.tally.initial_dropped
                 self._engine.resume(tally.discarded, tally)
             stack.enter_context(touch_snapshot(backend, saver))
+            touched_memory.release()
             if self._solve():
                 self._finish()
             else:
@@ -195,38 +238,35 @@ class Epoch(BaseEpoch):
         is_saved = bool(record.saved and record.saved.iteration)
         return must_share_files(self._prepared, self._team.members, budget, copies, is_saved)
 
-    def _cast_shadows(
-        self, store: BandStore, scratch: Path, phases: dict[str, float]
-    ) -> Shadows | None:
+    def _cast_shadows(self, store: BandStore, phases: dict[str, float]) -> Shadows | None:
         """Collective. A region's coarse solve, whose shadows are kept in the region's `store`."""
-        prepared, mesh, budget, began = (
-            self._prepared,
-            self._mesh,
-            store.budget,
-            time.perf_counter(),
-        )
+        prepared, mesh, budget = self._prepared, self._mesh, store.budget
+        began = time.perf_counter()
         if not (prepared.zoom and budget.coarse):
             return None
         angles = Partition.of(prepared.zoom.fine, mesh.size).angles[mesh.rank]
         on_disk = any(each.window for each in (budget, budget.coarse))
         shadows = Shadows(Exterior(prepared.geometry, prepared.zoom), angles, store, on_disk)
         with ExitStack() as stack:
-            own = stack.enter_context(closing(BandStore(budget.coarse, scratch)))
-            backend = stack.enter_context(closing(self._new_backend(prepared.zoom.coarse, own)))
+            own = stack.enter_context(closing(BandStore(budget.coarse, self._scratch)))
+            backend = self._new_backend(prepared, prepared.zoom.coarse, own)
+            stack.enter_context(closing(backend))
             stack.push(self._end_on_failure)
             self._progress.state = "reading"
             cast_shadows(backend, prepared, self._inputs, shadows)
         phases["coarse"] = time.perf_counter() - began
         return shadows
 
-    def _new_backend(self, geometry: Geometry, store: BandStore, growth: float = 1) -> HostBackend:
+    def _new_backend(
+        self, prepared: PreparedJob, geometry: Geometry, store: BandStore, growth: float = 1
+    ) -> HostBackend:
         """Collective."""
         members, limit = self._team.members, self._node.memory
         hardware = Hardware(
             [member.cores for member in members],
             one_host=len({member.host for member in members}) == 1,
             is_limited=limit is not None,
-            may_map_team=(limit or 0) >= needs_of(self._prepared, members).sharing_memory,
+            may_map_team=(limit or 0) >= needs_of(prepared, members).sharing_memory,
             sockets_only=bool(os.environ.get(SOCKETS_ONLY_VARIABLE)),
             growth=growth,
         )
@@ -262,6 +302,13 @@ class Epoch(BaseEpoch):
     def _notice(self) -> str:
         return self._stalls.notice
 
+    def _save(self, iteration: int, order: Order, notes: bytes, pool: Executor) -> None:
+        """One save runs at a time, so the frames are of no use once a second begins."""
+        self._saves_begun += 1
+        if self._saves_begun > 1:
+            self._held.drop()
+        super()._save(iteration, order, notes, pool)
+
     def _before_saving(self) -> None:
         self._backend.arrays()  # which fetches them from a GPU, and makes postponed steps
 
@@ -280,6 +327,7 @@ class Epoch(BaseEpoch):
         with backend.timer.timed("load"):
             manifest = saving.open(self._record)
         is_whole = self._load_lasting(manifest)
+        self._held.drop()
         # Another release may make another data term, which the saved state does not solve.
         is_foreign = not is_whole and is_of_another_release(self._spec)
         is_sound = self._has_sound_state(manifest) and not is_foreign

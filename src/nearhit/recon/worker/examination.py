@@ -37,6 +37,7 @@ from nearhit.team.collecting import collect_at
 from nearhit.team.mesh import Mesh, Tag
 
 _COPY, _TASKS, _RESULTS = "small copy", "examine", "examined"
+_SETTLED = "settled"
 _MOST_EXAMINERS = 8
 _CUT: Any = tuple[Window, list[int]] | None
 
@@ -67,8 +68,12 @@ class Examination:
         self._examiners = range(min(mesh.size, _MOST_EXAMINERS))
         self._rounds, self._copies = count(), count()
 
-    def run(self, inputs: Inputs) -> PreparedJob:
-        """Collective. The job as it is to be solved."""
+    def run(self, inputs: Inputs, on_copied: Callable[[], object] = bool) -> PreparedJob:
+        """Collective. The job as it is to be solved.
+
+        Once it has called `on_copied`, on every node or on none, other threads may use the team.
+        """
+        self._on_copied = on_copied
         asked, mesh, g = self._asked, self._mesh, self._asked.problem.geometry
         if asked.settled:
             return PreparedJob.of(asked, asked.settled)
@@ -91,7 +96,7 @@ class Examination:
                 self._cluster, self._job, PreparedJob.of(asked, settled), self._team
             )
             settled = self._keep(settled)
-        return PreparedJob.of(asked, mesh.share(settled, Settled))
+        return PreparedJob.of(asked, mesh.share(settled, Settled, (_SETTLED, 0, 0)))
 
     def _keep(self, settled: Settled) -> Settled:
         """With its grid, so that no later release chooses another."""
@@ -151,6 +156,7 @@ class Examination:
         copy = self._collect(
             views, self._shrink(views, sampling.factor, inputs, chain), self._examiners
         )
+        self._on_copied()
         if self._mesh.rank not in self._examiners:
             return None
         with ThreadPoolExecutor(self._threads, "examine") as pool:

@@ -65,7 +65,10 @@ class Finishing:
             for volume in self.backend.volumes
         ]
         kind = PartsSink if prepared.spec.out_on_nodes else FileSink
-        sink = kind(self.record, self.team, mesh, self.backend, files, self.findings, self._levels)
+        sink = kind(
+            self.record, self.team, mesh, self.backend, files, self.findings, self._levels,
+            self._solve(prepared, tally),
+        )  # fmt: skip
 
         @cache
         def measure() -> list[Measured]:
@@ -81,6 +84,13 @@ class Finishing:
             mesh.ended.wait(_RETRY_SECONDS)
         make_final = partial(sink.make_final, report)
         files.conclude(self.record, report, self.post, sink.is_final, make_final)
+
+    def _solve(self, prepared: PreparedJob, tally: Tally) -> str:
+        """Every team has the same exact volume. A cached one is that of the epoch that ended it."""
+        if (problem := prepared.problem).tolerance is None:
+            return "exact"
+        saved, last = self.record.saved, problem.iterations + tally.discarded
+        return f"epoch {saved.epoch if saved and saved.iteration == last else self.record.epoch}"
 
     def _deliver(
         self, sink: Sink, prepared: PreparedJob, tally: Tally, measure: Measure

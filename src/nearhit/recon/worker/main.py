@@ -9,7 +9,7 @@ import msgspec
 from nearhit.cluster.jobs import Assignment, Invitation
 from nearhit.jobs.kinds import Job
 from nearhit.jobs.worker import main as worker
-from nearhit.recon.job.early_frames import EarlyFrames
+from nearhit.recon.job.held_frames import HeldFrames
 from nearhit.recon.worker.early_reading import EarlyReading
 from nearhit.recon.worker.kind import Reconstruction
 
@@ -17,10 +17,12 @@ for _name in ("nearhit.recon.worker.epoch", "nearhit.scans.opening", "numpy.fft"
     import_module(_name)  # while the worker stands by, and not once a job is waiting
 
 
-def _frames_for(early: EarlyReading | None, job: Job) -> EarlyFrames | None:
-    if early and not (isinstance(job, Reconstruction) and early.is_for(job.spec)):
+def _frames_for(early: EarlyReading | None, job: Job) -> HeldFrames:
+    if early and isinstance(job, Reconstruction) and early.hand_to(job.spec):
+        return early.frames
+    if early:
         _end_reading(early)
-    return early.frames if early else None
+    return HeldFrames()
 
 
 def _end_reading(early: EarlyReading) -> None:

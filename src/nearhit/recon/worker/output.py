@@ -8,6 +8,7 @@ from itertools import pairwise
 import numpy as np
 
 from nearhit.backends.host.backend import HostBackend
+from nearhit.clock import awake
 from nearhit.lamino.solver.levels import Levels
 from nearhit.parallel import parallel_map
 from nearhit.recon.job.prepared import PreparedJob
@@ -21,6 +22,9 @@ _BAND_BYTES = 1 << 30
 _BLOCK_BYTES = 4 << 20
 """Of float32 voxels: a band's slices that one thread converts and writes at once."""
 _BLOCK_COPIES = 4
+_BANDS = 4
+_LEAST_STRIP_BYTES = 64 << 10
+_COMMIT_SECONDS = 1.0
 
 
 class Rows:
@@ -37,11 +41,14 @@ class Rows:
         self.place = shifted(self._kept, -crop.start)
         """Its rows of the output."""
 
-    def write(self, volume: VolumeSpec, first: int, sink: VolumeSink) -> None:
-        """Write them all from the row `first` of `volume` on, and commit them."""
+    def write(
+        self, volume: VolumeSpec, first: int, committed: list[tuple[int, int]], sink: VolumeSink
+    ) -> None:
+        """Write and commit those that are not `committed`, from the row `first` of `volume` on."""
         backend, (_, _, width) = self._backend, volume.shape
         slab, together = range(*volume.slab or volume.shape[:1]), writing.slices_together(volume)
         threads = min(backend.cores, backend.store.budget.threads.misfit)
+        is_relayed = isinstance(sink, RelayedWriter)
         if isinstance(sink, RelayedWriter):
             threads = min(threads, sink.connections)
         # It holds a band, the last one and the blocks, in the memory that the misfit's planes had.
@@ -50,8 +57,10 @@ class Rows:
         block_bytes = min(band_bytes // (_BLOCK_COPIES * threads), _BLOCK_BYTES)
         row_bytes = self._solved.strides[0]
         most = max(min(band_bytes // row_bytes, block_bytes // (4 * width * together)), 1)
-        # Bands end on multiples of a power of two, so that they hold whole rows of a Zarr pyramid.
-        cuts = _cuts(range(first, first + length(self.place)), 2 ** (most.bit_length() - 1))
+        if is_relayed:  # that can take long, and a later epoch keeps what is committed
+            most = min(
+                most, max(length(self.place) // _BANDS, _LEAST_STRIP_BYTES // (4 * width), 1)
+            )
 
         def write_block(y0: int, stored: np.ndarray, ends: tuple[int, int]) -> None:
             backend.team.check()
@@ -63,12 +72,18 @@ class Rows:
                 values = self._levels.added_to(values, rows, slices, self._columns)
             sink.write(writing.Block(y0, ends[0], values))
 
-        for start, stop in pairwise(cuts):
-            depth = together * max(block_bytes // (4 * width * (stop - start) * together), 1)
-            with self._stored(shifted(slice(start, stop), -first)) as stored:
-                blocks = pairwise(_cuts(slab, depth))
-                parallel_map(partial(write_block, start, stored), blocks, threads)
-        sink.commit(cuts)
+        for span in _without(range(first, first + length(self.place)), committed):
+            # Bands end on multiples of a power of two, to hold whole rows of a Zarr pyramid.
+            cuts, since = [span.start], awake()
+            for start, stop in pairwise(_cuts(span, 2 ** (most.bit_length() - 1))):
+                depth = together * max(block_bytes // (4 * width * (stop - start) * together), 1)
+                with self._stored(shifted(slice(start, stop), -first)) as stored:
+                    blocks = pairwise(_cuts(slab, depth))
+                    parallel_map(partial(write_block, start, stored), blocks, threads)
+                cuts.append(stop)
+                if stop == span.stop or (is_relayed and awake() - since > _COMMIT_SECONDS):
+                    sink.commit(cuts)
+                    cuts, since = [stop], awake()
 
     @contextmanager
     def _stored(self, band: slice) -> Iterator[np.ndarray]:
@@ -85,3 +100,11 @@ class Rows:
 def _cuts(span: range, step: int) -> list[int]:
     """Its ends, and the multiples of `step` between them."""
     return [span.start, *range(span.start - span.start % step + step, span.stop, step), span.stop]
+
+
+def _without(span: range, taken: list[tuple[int, int]]) -> list[range]:
+    left, start = [], span.start
+    for low, high in [*sorted(taken), (span.stop, span.stop)]:
+        left.append(range(start, min(low, span.stop)))
+        start = max(start, high)
+    return [each for each in left if each]

@@ -24,6 +24,7 @@ from nearhit.recon.job.parts import Parts
 from nearhit.recon.job.prepared import PreparedJob
 from nearhit.recon.job.read_frames import labelled_volumes
 from nearhit.recon.job.relay import Files
+from nearhit.recon.job.relay_messages import Committed
 from nearhit.recon.job.run_report import RunReport
 from nearhit.recon.worker import kept_parts
 from nearhit.recon.worker.misfit import Measured
@@ -57,9 +58,10 @@ class Sink(ABC):
 
     def __init__(
         self, record: JobRecord, team: Team, mesh: Mesh, backend: HostBackend, files: Files,
-        findings: Findings, levels: list[Levels | None],
+        findings: Findings, levels: list[Levels | None], solve: str,
     ) -> None:  # fmt: skip
-        self._levels = levels
+        """`solve` tells these voxels from those of other epochs, as a draft's `Layout` does."""
+        self._levels, self._solve = levels, solve
         self._record, self._team, self._mesh = record, team, mesh
         self._backend, self._files, self._findings = backend, files, findings
         self._node = team.members[mesh.rank]
@@ -99,9 +101,10 @@ class FileSink(Sink):
         def write() -> Doubts | None:
             volumes = zip(mine, drafts, prepared.volumes, begun, strict=True)
             with suppress(CommandGone):
-                for rows, draft, volume, is_due in volumes:
-                    if is_due and length(rows.place):
-                        self._files.write(draft, partial(rows.write, volume, rows.place.start))
+                for rows, draft, volume, committed in volumes:
+                    if committed is not None and length(rows.place):
+                        first = rows.place.start
+                        self._files.write(draft, partial(rows.write, volume, first, committed))
                 return {}
             return None
 
@@ -110,22 +113,23 @@ class FileSink(Sink):
         _, written = parallel_map(lambda step: step(), steps, 2 if is_roomy else None)
         return written  # type: ignore[no-any-return]
 
-    def _begin(self, prepared: PreparedJob, drafts: list[Draft]) -> list[bool] | None:
-        """Collective. Which drafts are to be written."""
+    def _begin(self, prepared: PreparedJob, drafts: list[Draft]) -> list[Committed] | None:
+        """Collective. What is left to write of each draft."""
         files = self._files
         if not files.choose_taker():
             return None
-        begun: list[bool] | None = None
+        begun: list[Committed] | None = None
         try:
             if self._mesh.rank == 0:
-                due = list(map(files.begin, drafts, labelled_volumes(prepared, self._findings)))
+                begin = partial(files.begin, solve=self._solve)
+                due = list(map(begin, drafts, labelled_volumes(prepared, self._findings)))
                 begun = None if files.has_other_taker() else due
         except CommandGone:
             pass
         except NearhitError:
             if not (files.is_outdated(prepared.spec) or files.has_other_taker()):
                 raise
-        return self._mesh.share(begun, list[bool] | None)  # type: ignore[no-any-return]
+        return self._mesh.share(begun, list[Committed] | None)  # type: ignore[no-any-return]
 
     def name(self, prepared: PreparedJob, measured: list[Measured]) -> Doubts:
         """One that replaces `--initial` comes last: without a save, the others need that again."""
@@ -191,7 +195,7 @@ def _write_parts(
             staging.prepare(part, like.run)
             staging.check(part)
             staging.begin(draft := Draft(part, like.run, like.epoch), part, anew=True)
-            rows.write(part, 0, writer := writing.Writer(draft))
+            rows.write(part, 0, [], writer := writing.Writer(draft))
             with staging.explained(part):
                 writer.complete()
         drafts.append(draft)

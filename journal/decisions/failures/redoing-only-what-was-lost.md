@@ -1,0 +1,40 @@
+---
+summary: Frames outlast an epoch and move between nodes, a later epoch takes over a draft's committed rows, and an absent etcd no longer holds up its callers
+status: stands
+release: 0.6.0
+---
+# Redoing only what was lost
+
+A stress test by an independent model found three failures that cost far more than they must, on machines that share no files with the command.
+
+## A node that is lost in the set-up
+
+The survivors fetched the whole scan again. A worker now holds its frames until its second save begins, by when the first has the data term.
+
+Holding them is not enough, since every share moves when the team shrinks: a survivor would keep half to three quarters of its new one. Giving the lost node's views to the others, in pieces,
+would need spectra in several spans for each node. So the shares stay ranges, and **the nodes hand frames to each other** over their own links. Only the lost node's cross the command's again.
+The same step mends the shares that screening moves, when it leaves frames out.
+
+The transforms and the backprojection are still repeated. Each row of the data term needs every plane, and each plane every view, so a lost node's rows cost a whole backprojection.
+Only a save spares that.
+
+## A node that is lost in the output
+
+Every epoch began a draft of its own, which is [how a hung one is fenced](../job/fencing-the-output.md). Now a draft says which **solve** its voxels are of.
+An epoch with the same one renames the draft to be its own, and skips the committed rows. The rename fences as the deletion did, and a write that was under way has the right bits anyway.
+
+| Question | Answer |
+|---|---|
+| Which epochs have the same voxels? | All of an exact job's. Of a cached job's, those that load the save of the last iteration, and the one that made it. Mixing two cached solves would stay within the drift, but no check would have seen that volume |
+| What was committed in mid-write? | Nothing: each node committed once, and all finish together. Rows through a command now go in four bands, with a commit at most every second |
+| What if the command changes between a band's blocks and its commit? | The commit lists its blocks, and a command that has not written them all ignores it. Before, the node just wrote them again, which a later epoch can't know to do |
+| Drafts that the nodes write themselves? | They are begun anew. An NFS client can go on using a folder's old name, and such writing is quick |
+
+We also tried to write while the levels are still being fitted, and again if they turn out to be needed. That would gain about a second on the slab.
+It was dropped before it was built: a request that a node has given up may be served later, which is harmless only while every write of a block has the same values.
+
+## etcd is away
+
+Progress and the report already had a way round the registry. But each call first waited 10 s for etcd, in the leader and in the command, and the end of a job makes several.
+Once etcd has been silent for a whole timeout, one request now waits for its return, and the others fail within half a second without being sent. An overloaded etcd gets fewer requests that way too.
+The first 10 s of an outage still show no progress.

@@ -1,0 +1,39 @@
+---
+summary: Workers touch their job's memory while the command still screens, and the frames that are sent meanwhile no longer wait for answers
+status: stands
+release: 0.6.0
+---
+# The first ten seconds on many machines
+
+**The problem.** The slab on 16 virtual machines took 30 s to reach its first iteration ([the phases](../iteration/where-the-time-goes.md)).
+Its counters, second by second and as a mean over the nodes, showed two things that the table of phases had hidden:
+
+| Seconds | A node's four cores |
+|---|---|
+| 1 to 6 | 96% idle. At about 20 ms of a node's time for each frame, only a tenth of the frames can have come |
+| 6 to 10 | 78% idle, during the examination |
+| 10 to 30 | **25 core-seconds in the worker's kernel,** against 11 in its own code |
+
+The kernel's time is first touches, at about 3 s a GB. In a virtual machine that keeps its memory they take 0.09 s a GB, so it is the host that is slow: it supplies the pages one by one.
+A second job on the same machines was as slow, so the host also takes freed pages back.
+
+## Memory
+
+| Option | Why not, or why |
+|---|---|
+| Touch each array in the background once it is allocated | It was so already. Nothing is allocated until the geometry is settled, and from then on the cores have other work |
+| Let `malloc` keep one large heap | Zeroed arrays would be cleared again, and fragments would raise the peak |
+| Keep touched memory in idle nodes | It would belong to no job, and the queue could not count it |
+| Mark the reserve with `MADV_FREE`, so that it can never exhaust a machine | Kernels before 5.18 can lose a direct read into such pages |
+| **A reserve from the invitation on** | The command already invites idle workers to its screening. It now says how much memory the job is likely to take |
+
+`touched_memory.py` is one mapping, from which `aligned_buffer` carves large buffers. Each is freed by itself. What is left goes back at the end of the set-up, at once if the job's budget is tight,
+and when the command ends without a job. The reserve is at most half of the node's free memory, and a node with `--memory` has none.
+
+Half the cores have 18 core-seconds before the set-up begins, which at that rate is about 6 GB. That is reckoned: no machine here has such slow pages.
+
+## Frames
+
+Four senders each read a frame, packed it, sent it, and waited until the node had unpacked it. So four frames at most were under way, for 16 nodes.
+Now only reading and packing take turns, every node's connection carries frames all the time, and nothing is acknowledged. Later requests, for frames and for rows,
+use three connections a node in place of one: in the same run the nodes' rows trickled in for the last 6 s, at a quarter to two thirds of the link's rate.

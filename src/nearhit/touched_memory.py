@@ -1,0 +1,92 @@
+"""A process's reserve of zeroed pages, which it touches while it still waits for its work.
+
+In a virtual machine a fresh gigabyte can cost three seconds of a core, since the host supplies it
+page by page. See journal/decisions/job/touching-memory-ahead.md.
+"""
+
+import ctypes
+import mmap
+import threading
+import weakref
+from contextlib import suppress
+
+from nearhit.libc import HUGE_PAGE, advise, populate
+
+_LEAST_TAKEN_BYTES = 8 << 20
+"""Smaller buffers come and go, and would only use the reserve up."""
+
+
+class _Reserve:
+    """One mapping. It is touched from its start on, and given out from there too."""
+
+    def __init__(self, size: int) -> None:
+        flags = mmap.MAP_PRIVATE | mmap.MAP_ANONYMOUS
+        self._mapping = mmap.mmap(-1, size + HUGE_PAGE, flags=flags)
+        self._address = ctypes.addressof(ctypes.c_ubyte.from_buffer(self._mapping))
+        advise(self._address, len(self._mapping), mmap.MADV_HUGEPAGE)
+        self._taken = self._touched = -self._address % HUGE_PAGE
+        self._end = self._taken + size - size % HUGE_PAGE
+        self._lock, self._touchers = threading.Lock(), list[threading.Thread]()
+
+    def start(self, threads: int) -> None:
+        for _ in range(threads):
+            toucher = threading.Thread(target=self._touch, name="first touch", daemon=True)
+            toucher.start()
+            self._touchers.append(toucher)
+
+    def take(self, size: int) -> memoryview | None:
+        whole = size + -size % HUGE_PAGE
+        with self._lock:
+            if (start := self._taken) + whole > self._end or start >= self._touched:
+                return None
+            self._taken += whole
+            self._touched = max(self._touched, self._taken)
+        memory = (ctypes.c_ubyte * size).from_buffer(self._mapping, start)
+        weakref.finalize(memory, self._give_back, start, whole).atexit = False  # type: ignore[misc]
+        return memoryview(memory).cast("B")
+
+    def close(self) -> None:
+        with self._lock:
+            end, self._end = self._end, self._taken
+        for toucher in self._touchers:
+            toucher.join()
+        self._give_back(self._taken, end - self._taken)
+
+    def _give_back(self, start: int, size: int) -> None:
+        advise(self._address + start, size, mmap.MADV_DONTNEED)
+
+    def _touch(self) -> None:
+        """In short calls, since no other thread can map or free memory during one."""
+        while True:
+            with self._lock:
+                if (start := self._touched) >= self._end:
+                    return
+                self._touched += HUGE_PAGE
+            populate(self._address + start, HUGE_PAGE)
+
+
+_reserve: _Reserve | None = None
+_changing = threading.Lock()
+
+
+def fill(size: int, threads: int) -> None:
+    """Begin to touch so many bytes in the background, unless there is a reserve already."""
+    global _reserve
+    with _changing, suppress(OSError):  # such as a limit on the address space
+        if not _reserve and size >= _LEAST_TAKEN_BYTES:
+            _reserve = _Reserve(size)
+            _reserve.start(threads)
+
+
+def take(size: int) -> memoryview | None:
+    """Zeroed, aligned bytes, if the reserve has them. Their last view frees them."""
+    return reserve.take(size) if (reserve := _reserve) and size >= _LEAST_TAKEN_BYTES else None
+
+
+def release() -> None:
+    """Give back what has not been taken."""
+    global _reserve
+    with _changing:
+        if _reserve:
+            _reserve.close()
+        _reserve = None

@@ -1,0 +1,85 @@
+"""What crosses the command's link a second time, when a node that sees no files is lost."""
+
+import os
+import signal
+import threading
+from collections import Counter
+
+import numpy as np
+import pytest
+
+import nearhit
+from nearhit.cluster import cluster_folder
+from nearhit.cluster.launch import local
+from nearhit.recon.command import serving
+from nearhit.recon.job import relay_messages as asked
+from tests.recon.jobs import TILT, distance, read
+from tests.recon.killed_commands import BLIND, at_start
+
+OPTIONS = {"lamino_angle": TILT, "slices": 16, "iterations": 6}
+AS_IF_LARGE = """
+from nearhit.recon.job import relay, scan_stamp
+from nearhit.recon.worker import output
+scan_stamp.file_status = lambda path: (0, 0, 0)
+relay._ROUNDED_FROM_BYTES = output._LEAST_STRIP_BYTES = output._COMMIT_SECONDS = 0
+"""
+
+
+@pytest.fixture(scope="module")
+def exact(scan, tmp_path_factory):
+    out = tmp_path_factory.mktemp("exact") / "v.h5"
+    return read(nearhit.reconstruct(scan, out=out, nodes=1, cache="off", **OPTIONS).volumes[0])
+
+
+@pytest.fixture
+def solve(scan, tmp_path, monkeypatch):
+    """Gives the volume and the requests. A node is killed at the first that `is_fatal`."""
+    requests, serve, one_at_a_time = [], serving.Relay._serve, threading.Lock()
+    at_start(tmp_path, monkeypatch, BLIND + AS_IF_LARGE)
+
+    def solve(is_fatal=lambda _: False, name="v.h5", cache="off"):
+        def noting(relay, request, payload):
+            with one_at_a_time:
+                requests.append(request)
+                if victims and is_fatal(requests):
+                    os.kill(victims.pop().pids.agent, signal.SIGKILL)
+                return serve(relay, request, payload)
+
+        monkeypatch.setattr(serving.Relay, "_serve", noting)
+        with local.private(tmp_path / "cluster", 4) as cluster:
+            cluster_folder.mark_standing(cluster.folder)
+            victims, given = cluster.members()[:1], OPTIONS | {"cluster": cluster.spec}
+            report = nearhit.reconstruct(scan, out=tmp_path / name, cache=cache, **given)
+        assert len(report.recoveries) == 1 - len(victims)
+        return read(tmp_path / name), requests
+
+    return solve
+
+
+def of(kind, requests):
+    return [each for each in requests if isinstance(each, kind)]
+
+
+def test_only_a_lost_nodes_frames_are_sent_again(solve, exact):
+    def times_sent(requests):
+        return Counter(
+            at for each in of(asked.Read, requests) for at in range(each.start, each.stop)
+        )
+
+    volume, requests = solve(lambda requests: len(of(asked.CheckScan, requests)) == 6)
+    np.testing.assert_array_equal(volume, exact)
+    assert Counter(times_sent(requests).values()) == {1: 48, 2: 16}
+
+
+def test_committed_rows_are_not_sent_again(solve, exact):
+    volume, requests = solve(lambda requests: len(of(asked.Commit, requests)) == 8)
+    np.testing.assert_array_equal(volume, exact)
+    kept = {each.cuts[0] for each in of(asked.Commit, requests)[:8]}
+    again = {each.y0 for each in of(asked.Write, requests) if each.draft.epoch > 1}
+    assert again and not again & kept
+
+
+def test_a_large_cached_volume_travels_rounded(solve, exact):
+    rounded, _ = solve(cache="on")
+    assert 1e-5 < distance(rounded, exact) < 2e-3 and rounded.min() == 0
+    assert np.mean(rounded[rounded > 0].view(np.uint32) % 16 == 0) > 0.9

@@ -1,0 +1,43 @@
+"""The reserve of pages that a worker touches ahead of its job."""
+
+import numpy as np
+import psutil
+import pytest
+
+from nearhit import touched_memory
+from nearhit.state.offload.pager import in_memory
+from tests.recon.jobs import wait_for
+
+MIB = 1 << 20
+
+
+@pytest.fixture
+def grown():
+    """The MiB by which this process has grown, after a reserve of 256 has been touched."""
+    before = (process := psutil.Process()).memory_info().rss
+
+    def grown():
+        return (process.memory_info().rss - before) / MIB
+
+    touched_memory.fill(256 * MIB, 2)
+    wait_for(lambda: grown() > 250, "the reserve")
+    yield grown
+    touched_memory.release()
+
+
+def test_arrays_take_touched_pages_and_free_them(grown):
+    first, second = in_memory((100, MIB), np.uint8), in_memory((MIB + 1, 100), np.uint8)
+    first += 1
+    second += 2
+    assert grown() < 280
+    touched_memory.release()
+    assert 190 < grown() < 220
+    row = second[-1]
+    del first, second
+    assert 90 < grown() < 120 and (row == 2).all()
+
+
+def test_an_array_that_the_reserve_cannot_hold_gets_memory_of_its_own(grown):
+    array = in_memory((300, MIB), np.uint8)
+    array += 1
+    assert grown() > 500 and array.min() == 1
