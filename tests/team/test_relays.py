@@ -9,6 +9,7 @@ import pytest
 from nearhit.errors import NearhitError
 from nearhit.parallel import split
 from nearhit.spans import batches, length
+from nearhit.team import socket_exchange, trip
 from nearhit.team.groups import GROUPS_VARIABLE, Groups, group_count
 from nearhit.team.lateness import Lateness, Round
 from nearhit.team.mesh import MeshBroken
@@ -69,10 +70,10 @@ def test_rows_sent_in_batches_come_back_transformed(size, groups, layers, rows, 
     def task(mesh, exchange):
         mine = np.ascontiguousarray(whole[:, source.spans[mesh.rank]])
         answers = np.zeros((layers, length(target.spans[mesh.rank]), rows), np.float32)
-        trip = exchange.start(owners, source, work, target, list(answers), paced=True)
+        begun = exchange.start(owners, source, work, target, list(answers), paced=True)
         for batch in batches(mine.shape[1], 2):
-            trip.send([(batch, mine[:, batch])])
-        exchange.finish(trip)
+            begun.send([(batch, mine[:, batch])])
+        exchange.finish(begun)
         mesh.barrier()
         return answers
 
@@ -157,3 +158,33 @@ def test_a_relay_counts_lateness_for_all_the_nodes_that_it_serves():
     now[0] = 2.0
     assert lateness.note(rows, 2, 1)
     assert lateness.take().tolist() == [0, 0, 6, 0, 0, 0, 0, 0, 0]
+
+
+@pytest.mark.parametrize("groups", [1, 2])
+def test_waves_that_the_pool_packs_come_back_whole(groups, monkeypatch):
+    monkeypatch.setenv(GROUPS_VARIABLE, str(groups))
+    monkeypatch.setattr(socket_exchange, "_WAVE_MESSAGE_BYTES", 1)
+    monkeypatch.setattr(trip, "_LONG", 1)
+    rng = np.random.default_rng(0)
+    whole, owners = np.zeros((23, 90, 64), np.uint8), rng.choice(4, 23, p=[0.6, 0.3, 0.1, 0])
+    whole[..., 3] = rng.integers(200, size=whole.shape[:2])
+    layout = Layout([slice(0, 2), slice(2, 50), slice(50, 61), slice(61, 90)], (64,), np.uint8)
+
+    def work(layer, source, _):
+        source[..., 3] = source[::-1, 3] + layer
+
+    def task(mesh, exchange):
+        exchange.is_roomy = True
+        mine = np.ascontiguousarray(whole[:, layout.spans[mesh.rank]])
+        answers = np.ones_like(mine)
+        with exchange.packed(only_column(3), only_column(3)):
+            waves = exchange.start_waves(owners, layout, work, None, list(answers), False, np.empty)
+        assert len(waves.trips) > 3
+        waves.send([(slice(0, mine.shape[1]), mine)])
+        exchange.finish(waves)
+        mesh.barrier()
+        return answers
+
+    expected = whole[:, ::-1].copy()
+    expected[..., 3] += np.arange(23, dtype=np.uint8)[:, None]
+    assert np.array_equal(np.concatenate(exchanging(4, task), 1), expected)

@@ -67,3 +67,21 @@ That still left a third of the job on 64 machines waiting. [One trial row each w
 
 Sending each plane's change since the last time, in 16 bits, should halve the exchange at an error near
 rounding. It needs a second copy of the planes. It has not been built.
+
+## Waves, and packing on every core
+
+A streamed iteration sent each owner one message with its rows of all that owner's planes. So no plane could begin until the last node's last byte had come, while every core idled.
+One thread packed all of a node's messages, and the link's thread unpacked them and then copied them into place.
+
+Now the planes go in up to five trips, of at least 1 MiB for each peer. The solver's threads pack and unpack, and an answer is unpacked straight into its place.
+A node posts every wave before it takes in its own rows, or its own planes would take the cores that the others are waiting for.
+
+Two imitation machines of two cores at 1.5 Gbit/s solved 512²×128, changing between the two ways every four iterations. Three traced iterations of each:
+
+| | One trip | Waves |
+|---|---|---|
+| From the end of the later step to the first plane of the other node, s | 0.12 to 0.16 | 0.00 to 0.03 |
+| The link's thread in unpacking and copying, s | 0.03 to 0.06 | 0.00 to 0.02 |
+
+An iteration took 0.5 to 1 s, on cores that other work disturbed by more than that gain, so whole times show nothing. At 0.5 Gbit/s the link is never idle after a step, and both ways took 42.2 s.
+An offloaded solve keeps one trip and the link's thread, since its kernels come from the disk in order.

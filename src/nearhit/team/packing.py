@@ -32,12 +32,22 @@ def packed(
     return np.frombuffer(sizes + head.tobytes(), np.uint8), packing.squeeze(pieces)
 
 
-def unpacked(packing: Packing | None, message: np.ndarray) -> np.ndarray:
-    """The message as it would have come without packing."""
+def head_of(packing: Packing | None, message: np.ndarray) -> np.ndarray:
+    """Bytes that begin with the message's head."""
+    return message[_SIZES.size :] if packing else message
+
+
+def unpacked(
+    packing: Packing | None, message: np.ndarray, into: np.ndarray | None = None
+) -> np.ndarray:
+    """The message as it would have come without packing. If it was packed, `into` may take it."""
     if not packing:
         return message
     head, rest = _SIZES.unpack_from(message.data)
-    whole, message = np.empty(head + rest, np.uint8), message[_SIZES.size :]
+    whole = np.empty(head + rest, np.uint8) if into is None else into.reshape(-1).view(np.uint8)
+    if len(whole) != head + rest:
+        raise ValueError(f"a message has {head + rest} bytes, and {len(whole)} were expected")
+    message = message[_SIZES.size :]
     whole[:head] = message[:head]
     packing.spread(message[head:], whole[head:])
     return whole

@@ -62,7 +62,8 @@ class RelayedRoute:
             layers = [i for owner in self._owners_of[relay] for i in self._trip.layers[owner]]
             if relay == mesh.rank:
                 copies = [(rows, _joined([block[i] for i in layers])) for rows, block in blocks]
-                arrivals = self._relay_rows(relay, copies)
+                self._waits.note_rows(relay, len(blocks), head)
+                arrivals = self._relay_rows(copies)
             else:
                 pieces = [block[i] for _, block in blocks for i in layers]
                 sent.append(self._trip.post_rows(mesh, relay, tag, head, pieces))
@@ -76,11 +77,18 @@ class RelayedRoute:
             self._trip.post_answers(mesh, relay, tag, result[self._rows_of(groups[relay])])
             for relay in in_turn(mesh, list(groups))
         ]
+        self._waits.note_answer(mesh.rank)
         return sent, self._relay_answer(mesh.rank, turn, _joined([result[self._rows_of(here)]])[0])
+
+    def note(self, peer: int, kind: str, number: int, head: np.ndarray) -> None:
+        if kind == ROWS_TO_RELAY:
+            self._waits.note_rows(peer, number, head)
+        elif kind == ANSWER_TO_RELAY:
+            self._waits.note_answer(peer)
 
     def take(self, peer: int, kind: str, number: int, message: np.ndarray) -> Arrivals:
         if kind == ROWS_TO_RELAY:
-            return self._relay_rows(peer, list(blocks_in(message, number, self._layer_count)))
+            return self._relay_rows(list(blocks_in(message, number, self._layer_count)))
         if kind == ROWS:
             return Arrivals(list(blocks_in(message, number, len(self._own))))
         if kind == ANSWER_TO_RELAY:
@@ -89,8 +97,7 @@ class RelayedRoute:
         pieces = message.reshape(len(layers), len(message) // len(layers))
         return Arrivals(answers=list(zip(layers, pieces, strict=True)))
 
-    def _relay_rows(self, rank: int, blocks: list[Block]) -> Arrivals:
-        self._waits.note_rows(rank, blocks)
+    def _relay_rows(self, blocks: list[Block]) -> Arrivals:
         with self._lock:
             self._held_rows += blocks
             self._held_bytes += sum(block.nbytes for _, block in blocks)
@@ -109,7 +116,6 @@ class RelayedRoute:
 
     def _relay_answer(self, owner: int, turn: int, answer: np.ndarray) -> Arrivals:
         """The `answer` has the bytes of this group's rows."""
-        self._waits.note_answer(owner)
         mesh, layout = self._mesh, self._trip.answered
         layers = self._layers_of(mesh.rank, turn)
         with self._lock:

@@ -7,12 +7,13 @@ layer after another.
 import math
 import struct
 from collections.abc import Iterator, Sequence
-from concurrent.futures import Future
+from concurrent.futures import Executor, Future
 from typing import Any, NamedTuple, Protocol
 
 import numpy as np
 from numpy.typing import DTypeLike
 
+from nearhit.parallel import with_help
 from nearhit.spans import length
 from nearhit.team.lateness import Lateness, Round
 from nearhit.team.mesh import Mesh, Tag
@@ -50,6 +51,8 @@ class Itinerary(NamedTuple):
     answered: Layout
     rows_packing: Packing | None
     answers_packing: Packing | None
+    packers: Executor | None
+    """The threads that help to pack and unpack, if any."""
 
     def post_rows(
         self, mesh: Mesh, peer: int, tag: Tag, head: np.ndarray, pieces: Sequence[np.ndarray]
@@ -78,8 +81,11 @@ class Route(Protocol):
     def send_answer(self, layer: int, result: np.ndarray) -> tuple[list[Future[None]], Arrivals]:
         """The `result` of one of this node's layers must stay as it is."""
 
+    def note(self, peer: int, kind: str, number: int, head: np.ndarray) -> None:
+        """A peer's message has arrived."""
+
     def take(self, peer: int, kind: str, number: int, message: np.ndarray) -> Arrivals:
-        """Take in a peer's message."""
+        """Take it in, now or later."""
 
 
 class Waits:
@@ -89,8 +95,10 @@ class Waits:
         self._lateness, self._rows, self._answers = lateness, rows, answers
         lateness.open(rows if rows.awaited else answers)
 
-    def note_rows(self, rank: int, blocks: Sequence[Block]) -> None:
-        if self._lateness.note(self._rows, rank, sum(length(rows) for rows, _ in blocks)):
+    def note_rows(self, rank: int, blocks: int, head: np.ndarray) -> None:
+        """So many blocks have come from that rank, in a message with this head."""
+        ends = struct.unpack_from(f"{2 * blocks}q", head.data)
+        if self._lateness.note(self._rows, rank, sum(ends[1::2]) - sum(ends[::2])):
             self._lateness.open(self._answers)  # the owners now have their rows too
 
     def note_answer(self, owner: int) -> None:
@@ -110,14 +118,17 @@ class DirectRoute:
     def send_rows(self, blocks: Sequence[Block]) -> tuple[list[Future[None]], Arrivals]:
         mesh, trip = self._mesh, self._trip
         head, tag = ranges_of(blocks), (ROWS, trip.call, len(blocks))
-        sent = [
-            trip.post_rows(mesh, peer, tag, head, [block[i] for _, block in blocks for i in layers])
-            for peer in self._order
-            if (layers := trip.layers.get(peer))
-        ]
+        peers, sent = iter([peer for peer in self._order if peer in trip.layers]), []
+
+        def post() -> None:
+            for peer in peers:
+                pieces = [block[i] for _, block in blocks for i in trip.layers[peer]]
+                sent.append(trip.post_rows(mesh, peer, tag, head, pieces))
+
+        with_help(post, trip.rows_packing and trip.packers, len(trip.layers) - bool(self._own))
         if not self._own:
             return sent, Arrivals()
-        self._waits.note_rows(self._mesh.rank, blocks)
+        self._waits.note_rows(mesh.rank, len(blocks), head)
         return sent, Arrivals([(rows, [block[i] for i in self._own]) for rows, block in blocks])
 
     def send_answer(self, layer: int, result: np.ndarray) -> tuple[list[Future[None]], Arrivals]:
@@ -125,15 +136,19 @@ class DirectRoute:
         sent = [
             self._trip.post_answers(mesh, peer, tag, result[spans[peer]]) for peer in self._order
         ]
+        self._waits.note_answer(mesh.rank)
         return sent, self.take(mesh.rank, ANSWER, layer, result[spans[mesh.rank]])
+
+    def note(self, peer: int, kind: str, number: int, head: np.ndarray) -> None:
+        if kind == ANSWER:
+            self._waits.note_answer(peer)
+        else:
+            self._waits.note_rows(peer, number, head)
 
     def take(self, peer: int, kind: str, number: int, message: np.ndarray) -> Arrivals:
         if kind == ANSWER:
-            self._waits.note_answer(peer)
             return Arrivals(answers=[(number, message)])
-        blocks = list(blocks_in(message, number, len(self._own)))
-        self._waits.note_rows(peer, blocks)
-        return Arrivals(blocks)
+        return Arrivals(list(blocks_in(message, number, len(self._own))))
 
 
 def in_turn(mesh: Mesh, ranks: Sequence[int]) -> list[int]:

@@ -22,12 +22,15 @@ from nearhit.team.packing import Packing
 from nearhit.team.recycling import LEAST_RECYCLED, Recycler
 from nearhit.team.relayed_route import ANSWER_TO_RELAY, ROWS_TO_RELAY
 from nearhit.team.routes import ANSWER, ROWS
-from nearhit.team.trip import Layout, Trip
+from nearhit.team.trip import Layout, Trip, Waves
 
 LEAST_LANES, _MOST_LANES = 2, 4
 """The trips that `run` has under way at a time, so that transfers overlap work."""
 _GROUP_BYTES = 24 << 20
 _MESSAGE_BYTES = 128 << 10
+_MOST_WAVES = 5
+_WAVE_MESSAGE_BYTES = 1 << 20
+"""The least for each peer, with the slack that packing takes out."""
 
 
 class SocketExchange:
@@ -40,6 +43,8 @@ class SocketExchange:
         """An owner's threads, and its bytes for more lanes. Set them alike on every node."""
         self.shares: Shares | None = None
         """Those that its tables follow."""
+        self.is_roomy = False
+        """Whether nothing that its work needs is on a disk, so layers may come in any order."""
         self.busy = Busy()
         self.recycler = Recycler()
         """For the arrays of streamed trips. A large `spread` takes their place."""
@@ -91,7 +96,7 @@ class SocketExchange:
         work = partial(self.busy.during, work)
         trip = Trip(
             self._mesh, self._pool, self.lateness, owners, source, work, target, answers, paced,
-            self._packings, empty,
+            self._packings, empty, self.is_roomy,
         )  # fmt: skip
         with self._lock:
             self._trips = {call: each for call, each in self._trips.items() if not each.is_over}
@@ -101,11 +106,33 @@ class SocketExchange:
             trip.take(*message)
         return trip
 
-    def finish(self, trip: Trip) -> None:
-        """Wait for all of a trip, and let go of its memory."""
-        trip.wait()
-        with self._lock:
-            self._trips.pop(trip.call, None)
+    def start_waves(
+        self,
+        owners: np.ndarray,
+        source: Layout,
+        work: Work,
+        target: Layout | None,
+        answers: Sequence[np.ndarray],
+        paced: bool,
+        empty: Callable[..., np.ndarray],
+    ) -> Waves:
+        """The same in several trips, as far as their messages are still long."""
+        most, nodes = int(np.bincount(owners).max(initial=1)), self._mesh.size
+        each = max(-(-most // _MOST_WAVES), -(-_WAVE_MESSAGE_BYTES * nodes // source.nbytes))
+        waves = in_even_groups(owners, each) if self.is_roomy else []
+        trips = []
+        for layers in waves or [np.arange(len(owners))]:
+            task, places = partial(at, layers, work), [answers[layer] for layer in layers]
+            trip = self.start(owners[layers], source, task, target, places, paced, empty)
+            trips.append((trip, layers))
+        return Waves(trips)
+
+    def finish(self, trips: Trip | Waves) -> None:
+        """Wait for all of them, and let go of their memory."""
+        for trip in trips.trips if isinstance(trips, Waves) else [trips]:
+            trip.wait()
+            with self._lock:
+                self._trips.pop(trip.call, None)
 
     def run(self, owners: np.ndarray, source: Spread, work: Work, target: Spread) -> None:
         """A node sends a group only once an earlier one is answered, so owners hold only a few."""

@@ -12,17 +12,20 @@ from typing import Any
 
 import numpy as np
 
+from nearhit.parallel import threads_of
 from nearhit.spans import length, shifted
 from nearhit.team.exchange import Work
 from nearhit.team.lateness import Lateness
 from nearhit.team.mesh import Mesh
-from nearhit.team.packing import Packing, unpacked
+from nearhit.team.packing import Packing, head_of, unpacked
 from nearhit.team.relayed_route import ROWS_TO_RELAY, RelayedRoute
-from nearhit.team.routes import ROWS, Arrivals, Block, DirectRoute, Itinerary, Layout, Route
+from nearhit.team.routes import ANSWER, ROWS, Arrivals, Block, DirectRoute, Itinerary, Layout, Route
 
-__all__ = ["Layout", "Trip"]
+__all__ = ["Layout", "Trip", "Waves"]
 
 _LOOK = 0.05
+_LONG = 32 << 10
+"""The bytes of a packed message that are worth another thread's while."""
 _answering = threading.local()
 
 
@@ -32,6 +35,7 @@ class Trip:
     This node's piece of its result lands in `answers[i]`. Without a `target` layout, results take
     the place of their sources. If `paced`, a thread sends one result at a time. The `packings` are
     those of the rows and of the answers. `empty` makes the array for the rows that arrive.
+    If `packs_in_pool`, trips may overtake one another.
     """
 
     def __init__(
@@ -47,12 +51,14 @@ class Trip:
         paced: bool = False,
         packings: tuple[Packing | None, Packing | None] = (None, None),
         empty: Callable[..., np.ndarray] = np.empty,
+        packs_in_pool: bool = False,
     ) -> None:
         self.call = mesh.next_call()
         self.arrived = np.zeros(len(owners), bool)
         self._mesh, self._pool, self._paced = mesh, pool, paced
         self._source, self._target, self._answers = source, target, answers
-        self._plan = plan = Itinerary(self.call, {}, source, target or source, *packings)
+        packers = pool if packs_in_pool and threads_of(pool) > 1 else None
+        self._plan = plan = Itinerary(self.call, {}, source, target or source, *packings, packers)
         for layer, owner in enumerate(owners.tolist()):
             plan.layers.setdefault(owner, []).append(layer)
         self.own = plan.layers.get(mesh.rank, [])
@@ -62,6 +68,7 @@ class Trip:
         self._tasks = [partial(work, layer) for layer in self.own]
         self._awaited_rows, self._unworked = source.shape[0], len(self.own)
         relayed = mesh.groups.should_relay(max(source.nbytes, plan.answered.nbytes) // mesh.size)
+        self._is_direct = not relayed
         self._route: Route = (RelayedRoute if relayed else DirectRoute)(mesh, lateness, plan)
         self._changed = threading.Condition()
         self._error: BaseException | None = None
@@ -73,19 +80,32 @@ class Trip:
 
     def send(self, blocks: Sequence[tuple[slice, Any]]) -> list[Future[None]]:
         """Send some of this node's rows: each block has `block[layer]` for one range of them."""
+        sent, arrivals = self.post(blocks)
+        self.keep(arrivals)
+        return sent
+
+    def post(self, blocks: Sequence[Block]) -> tuple[list[Future[None]], Arrivals]:
+        """The first half of `send`. The second is to `keep` the arrivals."""
         first = self._source.spans[self._mesh.rank].start
         placed = [(shifted(rows, first), block) for rows, block in blocks if length(rows)]
-        if not placed:
-            return []
-        sent, arrivals = self._route.send_rows(placed)
-        self._keep(arrivals)
-        return sent
+        return self._route.send_rows(placed) if placed else ([], Arrivals())
 
     def take(self, peer: int, kind: str, number: int, message: np.ndarray) -> None:
         """Takes in a peer's message. It doesn't block."""
         plan = self._plan
         packing = plan.rows_packing if kind in (ROWS, ROWS_TO_RELAY) else plan.answers_packing
-        self._keep(self._route.take(peer, kind, number, unpacked(packing, message)))
+        self._route.note(peer, kind, number, head_of(packing, message))
+
+        def keep() -> None:
+            into = self._answers[number] if kind == ANSWER and self._is_direct else None
+            whole = unpacked(packing, message, into)
+            self.keep(self._route.take(peer, kind, number, whole))
+
+        # Other nodes wait for what a relay passes on, so that must not queue behind planes.
+        if packing and plan.packers and len(message) >= _LONG and kind in (ROWS, ANSWER):
+            plan.packers.submit(self._attempt, keep)
+        else:
+            keep()
 
     def wait(self) -> None:
         """For every answer, and so for this node's own work too."""
@@ -96,7 +116,7 @@ class Trip:
         if self._error:
             raise self._error
 
-    def _keep(self, arrivals: Arrivals) -> None:
+    def keep(self, arrivals: Arrivals) -> None:
         if arrivals.rows:
             self._keep_rows(arrivals.rows)
         if arrivals.answers:
@@ -105,7 +125,8 @@ class Trip:
             with self._changed:
                 for layer, _ in arrivals.answers:
                     self.arrived[layer] = True
-                self._changed.notify_all()
+                if self.arrived.all():
+                    self._changed.notify_all()
 
     def _keep_rows(self, blocks: Sequence[Block]) -> None:
         for rows, block in blocks:
@@ -121,28 +142,50 @@ class Trip:
         tasks, self._tasks = self._tasks, []
         sources, self.sources = self.sources, np.empty(0)  # so that they go with the last task
         for task, whole, layer in zip(tasks, sources, self.own, strict=True):
-            self._pool.submit(self._answer, task, layer, whole)
+            self._pool.submit(self._attempt, partial(self._answer, task, layer, whole))
 
-    def _answer(self, task: Callable[..., None], layer: int, source: np.ndarray) -> None:
-        mesh, layout = self._mesh, self._target or self._source
+    def _attempt(self, task: Callable[[], None]) -> None:
         try:
-            mesh.check()
-            result = np.empty(layout.shape, layout.dtype) if self._target else source
-            task(source, result)
-            for sending in vars(_answering).pop("sent", ()):
-                sending.result()
-            sent, arrivals = self._route.send_answer(layer, result)
-            _answering.sent = sent if self._paced else ()
+            self._mesh.check()
+            task()
         except BaseException as error:
             self._error = error
-            mesh.fail(error)
-            return
+            self._mesh.fail(error)
+
+    def _answer(self, task: Callable[..., None], layer: int, source: np.ndarray) -> None:
+        layout = self._target or self._source
+        result = np.empty(layout.shape, layout.dtype) if self._target else source
+        task(source, result)
+        for sending in vars(_answering).pop("sent", ()):
+            sending.result()
+        sent, arrivals = self._route.send_answer(layer, result)
+        _answering.sent = sent if self._paced else ()
         with self._changed:
             self._unworked -= 1
-            self._keep(arrivals)
-            self._changed.notify_all()
+        self.keep(arrivals)
+
+
+class Waves:
+    """Trips that share out some layers, so that owners work on one's while the next one's travel.
+
+    Each comes with the numbers of its layers.
+    """
+
+    def __init__(self, trips: Sequence[tuple[Trip, np.ndarray]]) -> None:
+        self.trips, self._layers = zip(*trips, strict=True)
+
+    def send(self, blocks: Sequence[tuple[slice, Any]]) -> list[Future[None]]:
+        """As `Trip.send`. All the others' rows are on their way before this node's work begins."""
+        posted = [
+            trip.post([(rows, [block[i] for i in layers]) for rows, block in blocks])
+            for trip, layers in zip(self.trips, self._layers, strict=True)
+        ]
+        for trip, (_, arrivals) in zip(self.trips, posted, strict=True):
+            trip.keep(arrivals)
+        return [message for sent, _ in posted for message in sent]
 
 
 def _fill(target: np.ndarray, content: np.ndarray) -> None:
-    """The `content` may be plain bytes."""
-    target[...] = content.view(target.dtype).reshape(target.shape)
+    """The `content` may be plain bytes, and may be there already."""
+    if not np.may_share_memory(target, content):
+        target[...] = content.view(target.dtype).reshape(target.shape)

@@ -40,7 +40,7 @@ from nearhit.team.groups import MOST_UNGROUPED
 from nearhit.team.packing import Packing
 from nearhit.team.socket_exchange import SocketExchange, at
 from nearhit.team.stacks import InMemory, OnDisk, Stack
-from nearhit.team.trip import Layout, Trip
+from nearhit.team.trip import Layout, Waves
 
 _LEAST_MESSAGE = 128 << 10
 
@@ -81,7 +81,7 @@ class Misses:
     answers: Stack
     needs_volume: bool
     """Whether the lines that it is given must have the volume beside `ahead`."""
-    trip: Trip | None
+    trip: Waves | None
     """If they are streamed."""
 
     @property
@@ -115,7 +115,7 @@ class Misses:
         self.answers = InMemory(Spread(local, back.spans), self._local.cuts)
         work, target = partial(at, self.planes, self._work), None if back == self._sent else back
         paced = bool(self._limits and self._limits.paced and target)
-        self.trip = exchange.start(
+        self.trip = exchange.start_waves(
             self._owners, self._sent, work, target, list(local), paced, self._empty
         )
         self._begin()

@@ -66,6 +66,7 @@ class NodePlanes:
         self.owners = local.partition.owner_of(np.arange(local.geometry.convolved_planes))
         if isinstance(self.exchange, SocketExchange):
             self.exchange.spare = local.store.budget.streams
+            self.exchange.is_roomy = not local.store.is_on_disk
             self.exchange.shares = local.partition.shares
 
     def use_threads(self, threads: int) -> None:
