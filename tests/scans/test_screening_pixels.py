@@ -398,8 +398,8 @@ def test_spots_in_every_frame_stay_out_of_few_flats_and_darks(tmp_path, count):
     made, rng = scan_with(flats=[1] * count, darks=[0] * count), np.random.default_rng(0)
     clean = response_of(tmp_path / "clean.h5", made)
     for at, frame in enumerate((*made.frames, *made.flats, *made.darks)):
-        top = 8 * (at % 3)  # no pixel is hit in every flat
+        top = 8 * (at % 3)
         for row, column in rng.integers((top, 0), (top + 5, 45), size=(2, 2)):
             frame[row : row + 3, column : column + 3] += 9000
-    made.flats[1:, 20:23, 4:7] += 9000  # which outvotes the first
+    made.flats[-2:, 20:23, 4:7] += 9000  # which outvotes any third
     np.testing.assert_allclose(response_of(tmp_path / "hit.h5", made), clean, rtol=0.1)

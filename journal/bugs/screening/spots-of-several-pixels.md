@@ -50,5 +50,5 @@ Spots that are dimmer than the open beam cost another 2.4 ns, since every pixel 
   1,182 of 4,608 pixels, and the air's level moved by 1%. Small, bright and brief outages are now left to the filling, if the search turns that on. The error fell from 1.38 to 1.00 times the noise, and the limit is 1.3 again.
 - **The floor of 1.25 was always taken with air in view,** since only brighter peaks can outshine air. It now needs all peaks to be that bright. Blurred spots went from 1.13 to 1.10 and from 1.29 to 1.27.
 - **Two flats or darks kept their spots** (an error of 1.2 to 1.5, as an independent tester, a model, found), and so did a pixel that was hit in two of three. Neither has a majority. Where the darkest frame and the median disagree, the ring around the pixel now decides.
-  The plain minimum would have taken a dropout for the truth.
+  The plain minimum would have taken a dropout for the truth. A pixel that is hit in both of two frames still left 0.35, so their mean is also mended like a lone frame.
 - **The search is skipped** if no pixel of the sampled views could outshine its frame, which a maximum and a quantile tell.

@@ -19,6 +19,7 @@ from nearhit.scans.prepare.spotted_references import (
 
 _ZINGER, _LEAST_ZINGER = 8, 20  # times the usual gap between the two largest values, and counts
 _MOST_ZINGERS = 0.02  # of the pixels
+_NO_MAJORITY = 2  # frames, which may all have a spot in one place
 LIT = 0.1  # of the chosen rows' light: a dimmer row is outside the beam
 
 Strays = Literal["none", "largest", "all"]
@@ -149,10 +150,10 @@ def _dark_and_response(
         under_flats = dark if (own == others).all() else _mean(darks.only(others), strays)[0]
     flat, first_flats = _mean(flats, strays)
     with np.errstate(all="ignore"):
-        if strays == "all" and darks is not None and len(darks) == 1:
+        if strays == "all" and darks is not None and len(darks) <= _NO_MAJORITY:
             mend_lone_dark(dark, flat)
         response = flat - under_flats
-        if strays == "all" and len(flats) == 1:
+        if strays == "all" and len(flats) <= _NO_MAJORITY:
             mend_lone_flat(response, median_frame(projections) - dark)
     return dark, response, first_flats
 
