@@ -9,6 +9,7 @@
 | [checking-the-tilt](checking-the-tilt.md) | Check the given tilt, and ask for an axis that the scan doesn't show | 0.2.0 | stands |
 | [guard-layers](guard-layers.md) | No thickness is suggested; a given slab is solved with guard layers from two halves of the views, and stops if they share structure there | 0.6.0 | stands |
 | [misfit-without-a-solve](misfit-without-a-solve.md) | Compare geometries by how well pairs of views agree | 0.1.0 | Replaced: Its slab, by [asking-for-the-slab](asking-for-the-slab.md); its fallback axis, by [checking-the-tilt](checking-the-tilt.md) |
+| [placing-a-thickness](placing-a-thickness.md) | Under --thickness the command centres a slab of the given thickness on the structure's depth profile, and the usual checks then judge it | 0.6.0 | stands |
 | [settling-the-geometry](settling-the-geometry.md) | The first leader settles the geometry, once | 0.1.0 | Replaced: Its slab, by [asking-for-the-slab](asking-for-the-slab.md); its fallback axis, by [checking-the-tilt](checking-the-tilt.md) |
 | [sharpness-of-trial-slices](sharpness-of-trial-slices.md) | Rank trial slices by how sparse their gradients are | 0.1.0 | stands |
 | [suggesting-the-slab](suggesting-the-slab.md) | The stop for a missing thickness names the outermost shoulders of the fine structure's energy by depth, widened by a short solve | 0.4.0 | replaced |

@@ -28,8 +28,8 @@ _VOLUME, _SOLVER, _NODES = "Geometry and output", "Solver", "Nodes and saving"
 _FOUND = "found, on a full turn"
 _AXIS = "Unbinned detector column. auto: accept the one found on less than a full turn."
 _SLICES = (
-    "The sample's thickness after binning, centred. A tilted solve stops and suggests one without "
-    "it. all: every slice that is seen, in which a flat, tilted sample's density reads too low."
+    "The sample's thickness after binning, centred. A tilted solve needs it or --thickness. "
+    "all: every slice that is seen, in which a flat, tilted sample's density reads too low."
 )
 _DEVICE = (
     "cuda: each node solves on an NVIDIA GPU, and a private cluster has one unless --nodes asks "
@@ -65,6 +65,15 @@ def recon(
     slices: Annotated[
         str | None,
         _option(_VOLUME, _SLICES, metavar="N|all", show_default="all, if untilted"),
+    ] = None,
+    thickness: Annotated[
+        str | None,
+        _option(
+            _VOLUME,
+            "In place of --slices: a tilted sample's thickness in unbinned pixels, mm or um. The "
+            "slab is put where the sample lies.",
+            metavar="24|120um",
+        ),
     ] = None,
     sample_width: Annotated[
         str | None,

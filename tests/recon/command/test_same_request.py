@@ -90,6 +90,7 @@ OTHER_JOB = {
     "rotation_axis": ({}, {"rotation_axis": 16.0}),
     "rotation_axis_roll": ({}, {"rotation_axis_roll": 0.0}),
     "slices": ({}, {"slices": 10}),
+    "thickness": tuple({"slices": None, "thickness": n} for n in (8, 10)),
     "lamino_start_row": ({"slices": "all"}, {"slices": "all", "lamino_start_row": 2}),
     "lamino_end_row": ({"slices": "all"}, {"slices": "all", "lamino_end_row": 9}),
     "iterations": ({}, {"iterations": 7}),

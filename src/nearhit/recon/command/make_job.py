@@ -37,6 +37,15 @@ def make_job(
     axis = scan.axis(column := given_column(options.rotation_axis))
     shape = (scan.angles, options.lamino_angle, scan.height, scan.width, axis)
     make_geometry(*shape, slices=1)  # refuses a bad tilt before any frame is read
+    written_slab(scan, options)  # and bad slices
+    direct, placed = options.reconstruction_type == "fbp", ""
+    found, noise, gaps, fringes = look_at_views(
+        scan, options.lamino_angle, not direct, not options.no_checks, options.allow_negative
+    )
+    if options.thickness is not None:
+        from nearhit.recon.command.placed_slab import with_placed_slab  # slow to import
+
+        options, placed = with_placed_slab(scan, options, found.is_wide)
     depth = default_slices(scan.height, options.lamino_angle)
     rows = options.lamino_start_row, options.lamino_end_row
     written = written_slab(scan, options)
@@ -46,10 +55,7 @@ def make_job(
     nz, z_offset = (depth, 0) if window else written
     weighting = survey.DEFAULT_WEIGHTING if options.weighting is None else options.weighting
     tolerance = tolerance_for(options.tolerance, options.iterations)
-    roll, direct = options.rotation_axis_roll, options.reconstruction_type == "fbp"
-    found, noise, gaps, fringes = look_at_views(
-        scan, options.lamino_angle, not direct, not options.no_checks, options.allow_negative
-    )
+    roll = options.rotation_axis_roll
     grid, offset_scan = survey.choose_grid(
         found, scan.angles, options.lamino_angle, scan.width, axis, direct
     )
@@ -156,7 +162,7 @@ def make_job(
         problem=msgspec.structs.replace(problem, geometry=expected.geometry),
         volumes=expected.volumes,
         out_on_nodes=options.out_on_nodes,
-        notices=(fringes,) if fringes else (),
+        notices=tuple(filter(None, (placed, fringes))),
         doubt="" if options.allow_negative else fringes,
         frame_noise=noise,
         fits_levels=True,

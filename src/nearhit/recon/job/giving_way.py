@@ -6,10 +6,13 @@ from nearhit.scans.source import IN_PLACE_OF_ARRAYS, ScanSource
 from nearhit.scans.volumes.spec import named_format
 
 _ANGLES = ("angles_file", "angles_path", "angle_step")
+_SLAB = ("slices", "lamino_start_row", "lamino_end_row")
 _PHASE = ("retrieve_phase_method", "retrieve_phase_delta_beta", "energy", "propagation_distance")
 _TO_AN_OPTION = {
     "shape": ScanSource.__struct_fields__,
     "path": ("shape",),
+    "thickness": _SLAB,
+    **dict.fromkeys(_SLAB, ("thickness",)),
     "cache": ("no_cache",),
     "no_cache": ("cache",),
     "cluster": PRIVATE_OPTIONS,

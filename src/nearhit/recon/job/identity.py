@@ -23,7 +23,7 @@ from nearhit.scans.corrections import Corrections
 from nearhit.scans.exclusions import blocks_text, parse_blocks, projections_text, says_no_others
 from nearhit.scans.listed_shifts import given_shifts
 from nearhit.scans.phase_filter import phase_filter
-from nearhit.scans.sample_width import outline_of
+from nearhit.scans.sample_width import outline_of, slices_in
 from nearhit.scans.scan import Scan
 from nearhit.scans.source import ScanSource
 from nearhit.scans.translations import Unsettled, moving
@@ -35,6 +35,7 @@ IN_IDENTITY: dict[str, Any] = {
     "rotation_axis": None,
     "rotation_axis_roll": None,
     "slices": None,
+    "thickness": None,
     "sample_width": None,
     "lamino_start_row": 0,
     "lamino_end_row": -1,
@@ -91,6 +92,8 @@ def identity_of(scan: Scan, options: Options, initial: Initial | None = None) ->
     given = asdict(raw.source) | asdict(options) | _by_effect(raw)
     outline = outline_of(options.sample_width, raw.pixel_size, raw.source.bin_factor)
     given["sample_width"] = outline or None
+    if options.thickness is not None:
+        given["thickness"] = slices_in(options.thickness, raw.pixel_size, raw.source.bin_factor)
     if options.region:
         given["region"] = parse_region(options.region)
     if options.initial:

@@ -101,6 +101,7 @@ _MODES = (
         "a trial has no solver",
         idle=("detector_blur", "ray_weights", "device", "initial", "region", "sample_width"),
     ),
+    _Mode(_type_is("try", "try_lamino", "try_roll"), "a trial takes --slices", idle=("thickness",)),
 )
 _NEUTRAL = {
     "align": (False,),

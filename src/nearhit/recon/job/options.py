@@ -8,7 +8,7 @@ from typing import Literal, cast, get_args
 import msgspec
 
 from nearhit.errors import NearhitError
-from nearhit.scans.sample_width import parse_sample_width
+from nearhit.scans.sample_width import parse_sample_width, parse_thickness
 from nearhit.scans.slab import Slices
 from nearhit.scans.volumes.spec import tagged
 
@@ -85,6 +85,7 @@ class Options(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=T
     rotation_axis: float | Literal["auto"] | None = None
     rotation_axis_roll: float | None = None
     slices: Slices | None = None
+    thickness: float | str | None = None
     sample_width: float | str | None = None
     lamino_start_row: int = 0
     lamino_end_row: int = -1
@@ -127,6 +128,8 @@ class Options(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=T
         if self.region is not None:
             parse_region(self.region)
         parse_sample_width(self.sample_width)
+        if self.thickness is not None:
+            self._check_thickness(self.thickness)
         if self.initial == "":
             raise NearhitError("--initial is empty; name a volume, or leave it out")
         check_roll(self.rotation_axis_roll or 0)
@@ -157,6 +160,19 @@ class Options(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=T
                     f"--{name.replace('_', '-')} is for a private cluster; "
                     "the nodes of --cluster keep what they were started with"
                 )
+
+    def _check_thickness(self, thickness: float | str) -> None:
+        parse_thickness(thickness)
+        if self.slices is not None or (self.lamino_start_row, self.lamino_end_row) != (0, -1):
+            raise NearhitError(
+                "--thickness chooses the slices, so leave out --slices, --lamino-start-row and "
+                "--lamino-end-row"
+            )
+        if not self.lamino_angle or self.align or self.initial:
+            raise NearhitError(
+                "--thickness needs a tilted scan, without --align or --initial. Pass --slices, "
+                "with --lamino-start-row and --lamino-end-row if the sample is not centred"
+            )
 
     @property
     def outputs(self) -> list[Path]:

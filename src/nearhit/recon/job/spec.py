@@ -178,11 +178,13 @@ class JobSpec(msgspec.Struct, frozen=True):
             "for a thickness of N pixels of the volume (with --lamino-start-row and "
             "--lamino-end-row, if it is not centred)",
         )
+        placed = Answer({"thickness": "LENGTH"}, "(such as 120um) to have that slab found")
         return Question(
             f"the sample is {why}, so the scan doesn't show its thickness, which its density "
             "depends on",
             (
                 thickness,
+                *[placed] * (not asked.aligns),
                 Answer(
                     {"slices": "all"}, "for the whole depth, in which a flat sample reads too low"
                 ),
