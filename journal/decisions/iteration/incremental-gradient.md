@@ -43,6 +43,7 @@ Local changes are in millionths of the densest shade. "Placed" features, of 300 
 |---|---|---|---|
 | Those that a tester, a model, had found against turns, placed anew | 9 | 1.4% | 6 |
 | Fresh ones of its kinds: cubes, arcs, few views, TV of 0.1 to 1, tilts from 5°, 30 to 300 iterations, warm starts; placed | 146 | 1.3% | 26, and then 7 |
+| `bead_plates.py`: 40 deep plates, 24 cubes, 8 of 384²×96 and 4 of 256³ | 76 | 1.4% | 15 |
 | The 19 families of `scan_families.py` at 128²×48, with TV of 0 to 1, but for dense markers | 180 | 1.2% | 50 |
 | Dense markers | 10 | 0.1% | 494 |
 

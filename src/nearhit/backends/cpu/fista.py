@@ -348,10 +348,10 @@ class Fista:
         state, (rows, heights), sums = band.state, self._sample(band), np.zeros(2)
         for part in batches(len(rows), _SAMPLE_BATCH // state.shape[2]):
             sample, kept = (rows[part], heights[part]), self._last_step[band.rows][part]
-            last = kept.astype(np.float64)
+            last = kept.copy()
             if start is None:
                 np.divide(state.ahead[sample] - state.volume[sample], beta, out=kept)
             else:
                 np.subtract(state.volume[sample], start[part], out=kept)
-            sums += np.einsum("ij,ij", kept, last), np.einsum("ij,ij", last, last)
+            sums += [np.vecdot(each, last).sum(dtype=np.float64) for each in (kept, last)]
         return float(sums[0]), float(sums[1])

@@ -19,6 +19,7 @@ import copy
 import math
 from collections.abc import Callable, Mapping
 from concurrent.futures import Executor
+from itertools import pairwise
 from typing import Any, NamedTuple
 
 import numpy as np
@@ -29,8 +30,10 @@ from nearhit.lamino.scratch import scratch
 from nearhit.parallel import parallel_map, split, threads_of
 from nearhit.spans import length, shifted
 
-_TILE_AREA = 16384  # z by x; what the wavefront carries for this many voxels fits a core's cache
-_USUAL_DEPTH, _LEAST_DEPTH = 32, 8
+_TILE_AREA = 22 << 10  # z by x; what the wavefront carries for this many voxels stays in the caches
+_USUAL_DEPTH = 16
+_LEAST_DEPTH = 8
+_LEAST_SLAB = 32  # rows
 _LEAST_VOXELS = 1 << 16  # in a task
 _USUAL_VOXELS = 1 << 19  # so that a thin band takes few calls, each of which waits for the GIL
 
@@ -118,12 +121,11 @@ class Prox:
         one must be as it was before this step, unless the state ends with the band. `end` is filled
         for the next band. Returns the squared norms of `x - x_old` and of `x`.
         """
-        slabs, (_, nz, n) = self._slabs(rows), self._state.shape
+        slabs, n = self._slabs(rows), self._state.shape[2]
         count, threads = max(map(length, slabs)), self._threads(length(rows)) // len(slabs)
         depths = self._depths(count, threads)
-        bounds = np.array([0, *(stop for _, stop in depths)], np.int32)
-        rim, work = self._native.tv_sizes(count, depths[0][1] + 1, n)
-        rims = scratch("tv_rims", (len(slabs), len(depths), rim), np.uint8)
+        seam, work = self._native.tv_sizes(count, depths[0][1] + 1, n)
+        rooms = scratch("tv_seams", (len(slabs), len(depths) - 1, seam))
         fronts = [first, *self._fronts_before([slab.start for slab in slabs[1:]])]
         afters = [*(front and front.trial for front in fronts[1:]), known.get(rows.stop)]
         tiles = []
@@ -132,24 +134,25 @@ class Prox:
             last, out = (known.get(rows.stop - 1), end) if slab is slabs[-1] else (None, None)
             edges = *(front or (None, None)), last, after, *(out or (None, None))
             reader = readers(slab.start - rows.start, number) if readers else None
-            progress = np.zeros(1 + length(slab), np.int32)
-            shared = (state, length(slab), 0, nz), bounds, rims[number], progress
-            tiles += [(shared, tile, edges, reader) for tile in range(len(depths))]
+            seams = pairwise([None, *rooms[number], None])
+            for z, around in zip(depths, seams, strict=True):
+                tiles.append(((state, length(slab), *z), around, edges, reader))
 
-        def step(tile: tuple) -> tuple[float, float]:
-            return self._native.tv_step(*tile, scratch("work", (work,)))
+        def each(call: Any, tiles: list[tuple]) -> list:
+            pool = self._pool if len(tiles) > 1 else None
+            return parallel_map(lambda tile: call(*tile, scratch("work", (work,))), tiles, pool)
 
-        pool = self._pool if len(tiles) > 1 else None
-        change, size = zip(*parallel_map(step, tiles, pool), strict=True)
+        each(self._native.tv_seam, [tile for tile in tiles if tile[1][0] is not None])
+        change, size = zip(*each(self._native.tv_step, tiles), strict=True)
         return sum(change), sum(size)
 
     def _slabs(self, rows: slice) -> list[slice]:
         """With more threads than tiles of the usual depth, the rows are cut too.
 
-        That costs three rows a slab, where thinner tiles would cost three slices each.
+        That costs three rows a slab, where thinner tiles would cost a seam each.
         """
         threads, nz = self._threads(length(rows)), self._state.shape[1]
-        most = max(min(threads * _USUAL_DEPTH // nz, length(rows) // _USUAL_DEPTH), 1)
+        most = max(min(threads * _USUAL_DEPTH // nz, length(rows) // _LEAST_SLAB), 1)
         count = max(each for each in range(1, most + 1) if threads % each == 0)
         return [shifted(part, rows.start) for part in split(length(rows), count)]
 

@@ -1,18 +1,18 @@
 /* One dual step of the TV proximal map, and the momentum step, in one pass over a tile.
  *
  * A tile is some depths z of a band of rows. The stages run as a wavefront along y, so every line of
- * the state is read from memory once and written once. A tile needs the old state of a rim of lines
- * above and below it, which its neighbours overwrite. So the thread that comes to a row first copies
- * the rims of every tile there.
+ * the state is read from memory once and written once. Tiles overwrite what their neighbours would need, so
+ * the *seams* between them are worked out first: for each row, the trial volume u on the upper
+ * tile's first line, and the new dual along z on the lower one's last.
  *
- * The wavefront is one row of the trial volume u, and the new dual along y of the row before it. A
+ * The wavefront is one row of u, and the new dual along y of the row before it. A
  * band can be given the wavefront to start from, and can leave one for the next.
  *
  * Given the gradient, it takes that step too, and leaves the step of `ahead` as half floats.
  */
 #define DUAL_STEP (1.0f / 12)
 #define UNIT 32767.0f /* a dual vector of length 1 */
-enum { BEFORE = 2, AFTER = 1, SIDES = BEFORE + AFTER }; /* the rim's depth */
+enum { SEAM_U, SEAM_PZ, SEAM_LINES };
 
 typedef struct {
     Lines lines;
@@ -29,38 +29,16 @@ INLINE Line state_line(const State *s, idx y, idx z) {
 
 typedef struct {
     State s;
-    char *rim;
+    float *below, *above; /* its seams, unless it ends at the volume's face */
     idx rows, z0, z1; /* the state may have one more row, which is only read */
 } Tile;
 
 static idx padded_length(idx n) { return (n + 63) / 64 * 64; }
 static idx line_floats(idx n) { return padded_length(n) + 16; }
-static idx line_bytes(idx n) { return 14 * padded_length(n) + 64; }
-static idx rim_bytes(idx rows, idx n) { return SIDES * rows * line_bytes(n); }
-static idx work_floats(idx depth, idx n) { return (2 * (depth + 2) + 6) * line_floats(n); }
+static idx seam_floats(idx rows, idx n) { return SEAM_LINES * (rows + 1) * line_floats(n); }
+static idx work_floats(idx depth, idx n) { return (2 * depth + 8) * line_floats(n); }
 
-/* Where the state of a line before this step is. */
-static Line old_line(const Tile *t, idx y, idx z) {
-    const Line line = state_line(&t->s, y, z);
-    if (y >= t->rows || (z >= t->z0 && z < t->z1)) return line;
-    idx slot = y * SIDES + (z < t->z0 ? z - t->z0 : z - t->z1) + BEFORE, n = padded_length(t->s.lines.n);
-    char *dual = t->rim + slot * line_bytes(n);
-    return (Line){dual + 10 * n, dual + 6 * n, dual, line.gradient};
-}
-
-static void save_rim(const Tile *t, idx y) {
-    const Lines *l = &t->s.lines;
-    idx n = l->n;
-    for (int side = -BEFORE; side < AFTER; side++) {
-        const idx z = side + (side < 0 ? t->z0 : t->z1);
-        if (z < 0 || z >= l->nz) continue;
-        Line from = line_at(l, y, z), to = old_line(t, y, z);
-        memcpy(to.dual, from.dual, 6 * n);
-        if (side == -BEFORE) continue; /* only a divergence reads this far */
-        memcpy(to.ahead, from.ahead, 4 * n);
-        memcpy(to.x, from.x, 4 * n);
-    }
-}
+INLINE float *seam_line(float *seam, idx y, int which, idx n) { return seam + (SEAM_LINES * y + which) * line_floats(n); }
 
 INLINE vec load_ahead(Line line, idx i, const idx count) { return load_clipped((float *)line.ahead + i, 0, count); }
 
@@ -205,69 +183,73 @@ INLINE void copy_u(float *u, const Py_buffer *row, idx z, idx n) {
 /* Float rows [1, z, x], any of which may be missing. LAST is the band's own last row of u. */
 enum { FIRST_U, FIRST_PY, LAST_U, NEXT_U, END_U, END_PY, EDGES };
 
+/* Whether the volume has a row after the tile's row `y`. */
+INLINE int has_row_after(const Tile *t, idx y, Py_buffer *edges[EDGES]) {
+    return y + 1 < t->rows || edges[NEXT_U] || t->s.lines.count > t->rows;
+}
+
+/* One line of u, from the edges or else from the old state. */
+static void find_u(const Tile *t, idx y, idx z, Py_buffer *edges[EDGES], const void *zero, float *u) {
+    const Lines *l = &t->s.lines;
+    Py_buffer *given = y == t->rows ? edges[NEXT_U] : y == t->rows - 1 ? edges[LAST_U] : NULL;
+    if (!y && edges[FIRST_U]) given = edges[FIRST_U];
+    if (given) copy_u(u, given, z, l->n);
+    else trial(&t->s, state_line(&t->s, y, z), y ? line_at(l, y - 1, z).dual : zero, z ? line_at(l, y, z - 1).dual : zero, u);
+}
+
+INLINE void stream_line(float *to, const float *from, idx n) {
+    for (idx i = 0; i < line_floats(n); i += LANES) stream(to + i, load(from + i));
+}
+
+/* The seam below a tile. It changes nothing else. */
+static void find_seam(const Tile *t, Py_buffer *edges[EDGES], float *work) {
+    const State *s = &t->s;
+    const idx n = s->lines.n, pitch = line_floats(n), z = t->z0;
+    memset(work, 0, work_floats(1, n) * sizeof(float));
+    float *zero = work, *pz = work + 2 * pitch, *unused = pz + pitch, *us = unused + 2 * pitch;
+    for (idx y = 0; y <= t->rows; y++) {
+        float *lower = us + y % 2 * 2 * pitch, *last = us + (y + 1) % 2 * 2 * pitch;
+        const int is_inside = !y || has_row_after(t, y - 1, edges);
+        if (is_inside) {
+            find_u(t, y, z - 1, edges, zero, lower), find_u(t, y, z, edges, zero, lower + pitch);
+            stream_line(seam_line(t->below, y, SEAM_U, n), lower + pitch, n);
+        }
+        if (!y) continue;
+        const Line upcoming = state_line(s, MIN(y + 1, s->lines.count - 1), z - 1);
+        const Front front = {{last, is_inside ? lower : last, last + pitch}, unused, pz, unused + pitch, upcoming};
+        update(s, state_line(s, y - 1, z - 1), &front, NULL);
+        stream_line(seam_line(t->below, y - 1, SEAM_PZ, n), pz, n);
+    }
+}
+
 /* Takes the wavefront on by one row: it reads row `y`, and changes the one before. */
 static void step_tile(const Tile *t, idx y, Py_buffer *edges[EDGES], float *work,
                       const Reader *reader, double sums[2]) {
     const State *s = &t->s;
-    idx n = s->lines.n, nz = s->lines.nz, pitch = line_floats(n);
-    idx y_end = t->rows + (edges[NEXT_U] || s->lines.count > t->rows);
-    idx z_first = MAX(t->z0 - 1, 0), depth = MIN(t->z1 + 1, nz) - z_first;
-    if (!y) memset(work, 0, work_floats(t->z1 - t->z0, n) * sizeof(float));
+    const idx n = s->lines.n, pitch = line_floats(n), depth = t->z1 - t->z0;
+    const int is_inside = !y || has_row_after(t, y - 1, edges);
+    if (!y) memset(work, 0, work_floats(depth, n) * sizeof(float));
     /* u is a ring of one line more than a row has: the new line takes the place of a used one. */
     float *zero = work, *pz = work + 2 * pitch, *fresh = pz + pitch, *py = fresh + 2 * pitch;
     float *ring = py + depth * pitch;
-    for (idx k = 0; k < depth && !y && edges[FIRST_PY]; k++) copy_u(py + k * pitch, edges[FIRST_PY], z_first + k, n);
+    for (idx k = 0; k < depth && !y && edges[FIRST_PY]; k++) copy_u(py + k * pitch, edges[FIRST_PY], t->z0 + k, n);
 #define RING_LINE(back) (ring + (turn + depth + 1 - (back)) % (depth + 1) * pitch)
-    Py_buffer *given = y == t->rows ? edges[NEXT_U] : y == t->rows - 1 ? edges[LAST_U] : NULL;
-    if (!y && edges[FIRST_U]) given = edges[FIRST_U];
-    memset(pz, 0, pitch * sizeof(float));
-    for (idx k = 0, z = z_first, turn = y * depth; k < depth; k++, z++, turn++) {
-        if (given) copy_u(RING_LINE(0), given, z, n);
-        else if (y < y_end)
-            trial(s, old_line(t, y, z), y ? old_line(t, y - 1, z).dual : zero,
-                  z ? old_line(t, y, z - 1).dual : zero, RING_LINE(0));
-        if (!y || z == t->z1) continue;
-        idx y_up = MIN(y + (k + 2) / depth, s->lines.count - 1), z_up = z_first + (k + 2) % depth;
-        int inside = z >= t->z0;
-        Front front = {{RING_LINE(depth), RING_LINE(y < y_end ? 0 : depth),
-                        RING_LINE(z + 1 < nz ? depth - 1 : depth)},
-                       py + k * pitch, pz, fresh, old_line(t, y_up, z_up), inside, inside,
-                       s->steps ? at(s->steps, y - 1, z) : NULL};
-        Line line = old_line(t, y - 1, z);
+    memcpy(pz, y && t->below ? seam_line(t->below, y - 1, SEAM_PZ, n) : zero, pitch * sizeof(float));
+    for (idx k = 0, z = t->z0, turn = y * depth; k < depth; k++, z++, turn++) {
+        if (is_inside && !k && t->below) memcpy(RING_LINE(0), seam_line(t->below, y, SEAM_U, n), pitch * sizeof(float));
+        else if (is_inside) find_u(t, y, z, edges, zero, RING_LINE(0));
+        if (!y) continue;
+        const idx y_up = MIN(y + (k + 2) / depth, s->lines.count - 1), z_up = t->z0 + (k + 2) % depth;
+        const float *above = k + 1 < depth ? RING_LINE(depth - 1) : t->above ? seam_line(t->above, y - 1, SEAM_U, n) : RING_LINE(depth);
+        const Front front = {{RING_LINE(depth), RING_LINE(is_inside ? 0 : depth), above}, py + k * pitch, pz, fresh,
+                             state_line(s, y_up, z_up), 1, 1, s->steps ? at(s->steps, y - 1, z) : NULL};
+        const Line line = state_line(s, y - 1, z);
         update(s, line, &front, sums);
-        if (inside && reader) reader->read(reader, y - 1, z, line.ahead, n);
-        if (inside && y == t->rows && edges[END_U] && edges[END_PY]) {
+        if (reader) reader->read(reader, y - 1, z, line.ahead, n);
+        if (y == t->rows && edges[END_U] && edges[END_PY]) {
             memcpy(at(edges[END_U], 0, z), RING_LINE(0), n * sizeof(float));
             memcpy(at(edges[END_PY], 0, z), front.py, n * sizeof(float));
         }
-    }
-}
-
-/* The tiles of some rows, which threads share. */
-typedef struct {
-    Tile whole;
-    const int32_t *bounds; /* in z */
-    Py_buffer *rims;
-    int32_t *drawn, *is_copied; /* how many rows' rims threads have begun to copy, and each row's flag */
-} Slab;
-
-static Tile tile_of(const Slab *slab, idx number) {
-    return (Tile){slab->whole.s, at(slab->rims, number, 0), slab->whole.rows, slab->bounds[number], slab->bounds[number + 1]};
-}
-
-/* While another thread is at work on the `wanted` row, this one goes on to later rows. */
-static void copy_rims(const Slab *slab, idx wanted) {
-    for (int are_drawn = 0; !__atomic_load_n(slab->is_copied + wanted, __ATOMIC_ACQUIRE);) {
-        const uint32_t y = __atomic_fetch_add(slab->drawn, !are_drawn, __ATOMIC_RELAXED);
-        if ((are_drawn = y >= slab->whole.rows)) {
-            nap();
-            continue;
-        }
-        for (idx number = 0; number < slab->rims->shape[0]; number++) {
-            const Tile t = tile_of(slab, number);
-            save_rim(&t, y);
-        }
-        __atomic_store_n(slab->is_copied + y, 1, __ATOMIC_RELEASE);
     }
 }
 
@@ -305,25 +287,10 @@ static Tile take_tile(Arrays *a, PyObject *description) {
     return t;
 }
 
-/* Reads (a tile of all depths, bounds, rims, `drawn` and then the flags). */
-static Slab take_slab(Arrays *a, PyObject *description) {
-    PyObject *whole, *bounds, *rims, *progress;
-    Slab slab = {0};
-    a->failed = !PyArg_ParseTuple(description, "OOOO", &whole, &bounds, &rims, &progress);
-    if (a->failed) return slab;
-    const Tile t = slab.whole = take_tile(a, whole);
-    slab.rims = TAKE(a, rims, WRITE, "B", 1, ANY, ANY);
-    require(a, slab.rims->shape[1] >= rim_bytes(t.rows, t.s.lines.n), "rims");
-    slab.bounds = take_indices(a, bounds, slab.rims->shape[0] + 1, t.s.lines.nz + 1)->buf;
-    for (idx i = 0; i < slab.rims->shape[0] && !a->failed; i++) require(a, slab.bounds[i] < slab.bounds[i + 1], "bounds");
-    slab.drawn = TAKE(a, progress, WRITE, "i", 1, 1 + t.rows)->buf, slab.is_copied = slab.drawn + 1;
-    return slab;
-}
-
 static PyObject *py_tv_sizes(PyObject *self, PyObject *args) {
     idx rows, depth, n;
     if (!PyArg_ParseTuple(args, "nnn", &rows, &depth, &n)) return NULL;
-    return Py_BuildValue("nn", rim_bytes(rows, n), work_floats(depth, n));
+    return Py_BuildValue("nn", seam_floats(rows, n), work_floats(depth, n));
 }
 
 /* Writes u for a tile's first row, given the dual of the row before it, if there is one. */
@@ -376,31 +343,30 @@ static PyObject *py_tv_dual(PyObject *self, PyObject *args) {
     return finish(&a);
 }
 
-/* One tile of a slab. */
-static PyObject *py_tv_step(PyObject *self, PyObject *args) {
-    PyObject *description, *e[EDGES], *work;
+/* Reads (tile, (its seam below, and above), edges, reader, work), and takes the step or finds the seam below. */
+static PyObject *on_tile(PyObject *args, int steps) {
+    PyObject *tile, *below, *above, *e[EDGES], *work;
     Reader *reader;
-    idx number;
-    if (!PyArg_ParseTuple(args, "On(OOOOOO)O&O", &description, &number, e, e + 1, e + 2, e + 3, e + 4,
+    if (!PyArg_ParseTuple(args, "O(OO)(OOOOOO)O&O", &tile, &below, &above, e, e + 1, e + 2, e + 3, e + 4,
                           e + 5, take_reader, &reader, &work))
         return NULL;
     Arrays a = {0};
-    const Slab slab = take_slab(&a, description);
-    require(&a, a.failed || (number >= 0 && number < slab.rims->shape[0]), "tile");
-    if (a.failed) return finish(&a);
-    const Tile t = tile_of(&slab, number);
+    Tile t = take_tile(&a, tile);
+    if (t.z0) t.below = take_work(&a, below, seam_floats(t.rows, t.s.lines.n));
+    if (t.z1 < t.s.lines.nz) t.above = take_work(&a, above, seam_floats(t.rows, t.s.lines.n));
     Py_buffer *edges[EDGES];
     for (int i = 0; i < EDGES; i++) edges[i] = take_row(&a, &t.s, e[i]);
     float *space = take_work(&a, work, work_floats(t.z1 - t.z0, t.s.lines.n));
     if (a.failed) return finish(&a);
     double sums[2] = {0, 0};
     PyThreadState *thread = PyEval_SaveThread();
-    for (idx y = 0; y <= t.rows; y++) {
-        if (y < t.rows) copy_rims(&slab, y);
-        step_tile(&t, y, edges, space, reader, sums);
-    }
+    if (!steps && t.below) find_seam(&t, edges, space);
+    for (idx y = 0; y <= t.rows && steps; y++) step_tile(&t, y, edges, space, reader, sums);
     finish_streams();
     PyEval_RestoreThread(thread);
     Py_DECREF(finish(&a));
     return Py_BuildValue("dd", sums[0], sums[1]);
 }
+
+static PyObject *py_tv_seam(PyObject *self, PyObject *args) { return on_tile(args, 0); }
+static PyObject *py_tv_step(PyObject *self, PyObject *args) { return on_tile(args, 1); }

@@ -29,8 +29,8 @@ _THREAD_VOXELS = 1 << 18
 """A band has so many for each thread, so that handing it on is a small part of its time."""
 _THICK_BAND = 8
 """Rows. A thinner band costs the cores more, since TV works on its first row apart."""
-_RIMS = 0.1
-"""What TV copies of such a band, since its tiles overlap."""
+_SEAMS = 0.1
+"""The share of such a band that TV keeps on top, for the seams between its tiles."""
 _MOST_POSTPONED = 2
 """A third replay costs more time than its bytes save.
 
@@ -119,7 +119,7 @@ class Offloading:
         bands = (slots * band_rows + 2 * (band_rows == 1)) * row  # the last has two rows
         lasting = postponed * _ROWS_OF_A_REPLAY * data * solves
         joined = bool(blocks) * max(min(needs.rows // 8, 2 * _THICK_BAND), _THICK_BAND)
-        lasting += int(_RIMS * joined * needs.solver / needs.rows)
+        lasting += int(_SEAMS * joined * needs.solver / needs.rows)
         files = 1 + needs.cached * solves * (2 + postponed)
         lasting += needs.keys + _CHECKSUM_BYTES * files * needs.layers * needs.rows // band_rows
         return _Pass(
