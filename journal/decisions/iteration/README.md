@@ -17,6 +17,7 @@
 | [near-misses](near-misses.md) | A miss travels as a few bits of difference | 0.1.0 | Replaced: Its routes, by [one-path](one-path.md) |
 | [on-many-machines](on-many-machines.md) | On 16 to 441 machines, send fewer bytes and drop slow machines together | 0.4.0 | stands |
 | [one-path](one-path.md) | Two routes over one table, one codec and one exchange | 0.2.0 | stands |
+| [seams](seams.md) | TV works out the seams between its tiles first, in place of copying their rims; the passes are at three quarters of the memory's roofline | 0.6.0 | stands |
 | [shares-by-speed](shares-by-speed.md) | Rows and planes follow the nodes' cores at first, and then their measured speed, by moves between two iterations | 0.6.0 | stands |
 | [slow-machines](slow-machines.md) | Drop a lasting straggler, and don't move its rows | 0.1.0 | Replaced: For nodes whose work is slow, by [shares-by-speed](shares-by-speed.md) |
 | [small-state](small-state.md) | A cached solve keeps 7 bytes a voxel | 0.2.0 | Replaced: Its guard, by [one-rule](../reuse/one-rule.md) |

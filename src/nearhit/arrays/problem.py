@@ -7,7 +7,7 @@ from nearhit.arrays.instrument import Frames, axis_of
 from nearhit.checking import BadArgument, count, number
 from nearhit.checks.outline import ask_for_outline, check_outline
 from nearhit.engine.error_limits import check_tv_weights, tolerance_for
-from nearhit.engine.payoff import chosen
+from nearhit.engine.payoff import Route, chosen
 from nearhit.engine.problem import Problem
 from nearhit.errors import NearhitError
 from nearhit.lamino.solver.grid import solved_geometry
@@ -53,7 +53,7 @@ def make_problem(
         ask_for_outline(found, tilt)
     tolerance = None if mode == "off" else tolerance_for(tolerance, iterations)
     problem = Problem(solved, weights, int(iterations), not allow_negative, tolerance)
-    return chosen(problem, found, mode == "on", over_sockets=False), found
+    return chosen(problem, found, mode == "on", Route.NEAR), found
 
 
 def _with_keywords(message: str) -> str:

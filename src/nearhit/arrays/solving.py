@@ -6,6 +6,7 @@ from pathlib import Path
 
 import numpy as np
 import psutil
+from msgspec.structs import replace
 from numpy.typing import ArrayLike
 
 from nearhit.arrays.geometry import Geometry
@@ -103,9 +104,10 @@ def solve(
     instrument = Instrument(views.chain, bool(views.chain.moves), weighs_rays=weighs)
     starved = Distrust(np.ones(geometry.detector, bool), lambda _, frame: distrust(frame))
     start, cores = None if initial is None else _on_grid(problem.geometry, initial), machine_cores()
+    problem, store = _with_store(problem, instrument, cores, memory, work_dir)
     with (
         one_blas_thread(),
-        closing(_new_store(problem, instrument, cores, memory, work_dir)) as store,
+        closing(store),
         engine_alone(problem, survey, cores, store, device) as (engine, backend),
     ):
         data_term = DataTerm(backend, distrusted=starved if weighs else None)
@@ -148,13 +150,14 @@ def _result(backend: HostBackend, levels: Levels | None) -> np.ndarray:
     return volume
 
 
-def _new_store(
+def _with_store(
     problem: Problem,
     instrument: Instrument,
     cores: int,
     memory: int | str | None,
     work_dir: str | os.PathLike[str] | None,
-) -> BandStore:
+) -> tuple[Problem, BandStore]:
+    """The problem is exact if the cache must pay, and lacks the memory for that."""
     g, cached = problem.geometry, problem.tolerance is not None
     needs = MemoryNeeds.of(g, 1, cores, cached=cached, instrument=instrument)
     if memory is None:
@@ -164,6 +167,9 @@ def _new_store(
     else:
         limit = parse_size(memory) if isinstance(memory, str) else count("memory", memory)
         whose = "`memory`"
+    if problem.cache_must_pay and limit < needs.iterating_memory:
+        problem = replace(problem, tolerance=None)
+        needs = MemoryNeeds.of(g, 1, cores, cached=False, instrument=instrument)
     budget = needs.budget(max(limit, 0), whose)
     if work_dir is None and budget.window:
         raise NearhitError(
@@ -171,4 +177,4 @@ def _new_store(
             f"{size_text(limit, is_room=True)}. Pass a folder on a local disk as work_dir, to keep "
             "the rest there, or bin the frames"
         )
-    return BandStore(budget, Path(work_dir or ".").expanduser())
+    return problem, BandStore(budget, Path(work_dir or ".").expanduser())

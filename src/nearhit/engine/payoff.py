@@ -4,6 +4,7 @@ The problem alone decides, so no volume depends on a clock.
 """
 
 import os
+from enum import Enum, auto
 
 from msgspec.structs import replace
 
@@ -25,14 +26,25 @@ _LEAST_EVENNESS = 0.25
 _USUAL_ITERATIONS = 80  # a shorter solve does increments no harm
 
 
-def chosen(problem: Problem, survey: Survey, is_asked_for: bool, over_sockets: bool) -> Problem:
+class Route(Enum):
+    """Where a cached solve's planes would go."""
+
+    NEAR = auto()
+    """They stay in one machine's memory."""
+    LINKS = auto()
+    CRAMPED = auto()
+    """On one machine, the cache's own arrays push the solve onto a disk or onto sockets. The exact
+    solve then moves fewer bytes: see `journal/decisions/offloading/exact-on-one-machine.md`."""
+
+
+def chosen(problem: Problem, survey: Survey, is_asked_for: bool, route: Route) -> Problem:
     """The cached `problem` as it is to be solved, which may be exactly.
 
     A cache that `is_asked_for` stays on where it doesn't pay, but not where it is unsafe.
     """
     if problem.tolerance is None or os.environ.get(ALWAYS_CACHE_VARIABLE):
         return problem
-    if has_strong_tv(problem) or not (is_asked_for or _may_pay(problem, survey, over_sockets)):
+    if has_strong_tv(problem) or not (is_asked_for or _may_pay(problem, survey, route)):
         return replace(problem, tolerance=None)
     return replace(problem, cache_must_pay=not is_asked_for)
 
@@ -53,9 +65,11 @@ def gains_from_increments(problem: Problem, survey: Survey) -> bool:
     return is_thick and share >= _LEAST_EVENNESS and not g.offset_scan
 
 
-def _may_pay(problem: Problem, survey: Survey, over_sockets: bool) -> bool:
+def _may_pay(problem: Problem, survey: Survey, route: Route) -> bool:
     """Where planes cross sockets, rounding them pays even without hits."""
-    geometry = problem.geometry
+    geometry, over_sockets = problem.geometry, route is Route.LINKS
+    if route is Route.CRAMPED:
+        return False
     if error_limits.is_level(geometry):  # where even a last bit can spoil a light part's features
         return False
     width = _LEAST_WIDTH_OVER_SOCKETS if over_sockets else _LEAST_WIDTH

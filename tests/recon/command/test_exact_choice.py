@@ -46,10 +46,10 @@ def test_a_job_that_cannot_gain_is_solved_exactly_unless_the_cache_is_on(size, b
     assert asked.cache and asked.lookups and not says_so(asked)
 
 
-@pytest.mark.parametrize(("size", "memory", "used"), [(32, None, None), (256, "1G", 0.013)])
+@pytest.mark.parametrize(("size", "memory", "used"), [(32, None, None), (320, "1G", 0.013)])
 def test_typing_the_default_tolerance_gives_the_same_job_and_volume(size, memory, used, tmp_path):
     write(tmp_path, size)
-    job = {"iterations": 40, "memory": memory, "overwrite": True}
+    job = {"iterations": 40, "slices": 32, "memory": memory, "overwrite": True}
     left_out = solve(tmp_path, **job)
     volume = read(left_out.volumes[0])
     typed = solve(tmp_path, tolerance=0.1, restart=True, **job)
@@ -72,11 +72,20 @@ def test_a_job_with_strong_tv_is_solved_exactly_even_with_the_cache_on(job, tmp_
     assert not run.cache and any("--tv-weight over 1" in notice for notice in run.notices)
 
 
-@pytest.mark.parametrize("memory", [None, "1G"])
-def test_a_thin_job_keeps_the_cache_only_over_sockets(memory, tmp_path):
+@pytest.mark.parametrize("over_sockets", [False, True])
+def test_a_thin_job_keeps_the_cache_only_over_sockets(over_sockets, tmp_path, monkeypatch):
+    monkeypatch.setenv(SOCKETS_ONLY_VARIABLE, "1" * over_sockets)
     write(tmp_path, 320)
-    run = solve(tmp_path, slices=8, memory=memory)
-    assert run.cache == bool(memory) != says_so(run)
+    run = solve(tmp_path, slices=8, memory="1G")
+    assert run.cache == over_sockets != says_so(run)
+
+
+def test_a_job_that_the_cache_would_push_onto_the_disk_is_solved_exactly(tmp_path):
+    write(tmp_path, 320)
+    job = {"slices": 128, "iterations": 4, "nodes": 1, "memory": "600M"}
+    assert says_so(solve(tmp_path, **job))
+    assert solve(tmp_path, "asked.h5", cache="on", **job).lookups
+    assert solve(tmp_path, "roomy.h5", **job | {"memory": "2G"}).lookups
 
 
 @pytest.mark.parametrize("name", ["volume.h5", "volume.zarr", "volume.tiff"])
