@@ -288,7 +288,7 @@ def _(module):
         finally:
             del stepper.local.adding
 
-    @around(module, "_results")
+    @around(module, "results_of")
     def _(results, local, used, order):
         stepping, computed = getattr(local, "adding", (None, None))
         for band, answers in zip(order, results(local, used, order), strict=True):
