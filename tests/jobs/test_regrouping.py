@@ -46,6 +46,15 @@ def test_an_offer_is_accepted_if_the_rest_of_the_job_repays_it(share, left, save
     assert not changes.due(left, 2.0, save)
 
 
+@pytest.mark.parametrize("is_up", [True, False])
+def test_a_refused_offer_stands_for_slower_iterations_while_its_node_is_up(is_up):
+    changes = Changes()
+    changes.offer = Offer(1, ("x",), 0.25)
+    assert not changes.due(60, 0.01, 0.1)
+    changes.note_roster([], {"x": Member(name="x", up=is_up)})
+    assert bool(changes.due(59, 1.0, 0.1)) == is_up
+
+
 def without(seed, size, *away):
     world = World(seed, size)
     for name in away:

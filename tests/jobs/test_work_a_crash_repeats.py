@@ -38,8 +38,11 @@ def job(monkeypatch):
                 raise SaveDelayed("a disk is full")
 
         saver = Mock(team=[SimpleNamespace(host=host) for host in "ab"], commit=commit)
+        saver.slow_disks, saver.has_surplus = [], False
         saver.stage_all = lambda iteration, tiles, pool: [Mock(tile=name) for name in tiles]
-        saver.secure_all = lambda packs: [SimpleNamespace(name=p.tile, size=8) for p in packs]
+        saver.secure_all = lambda packs: [
+            SimpleNamespace(name=p.tile, size=8, holders=()) for p in packs
+        ]
         mesh = Mock(rank=0, gather=lambda mine, *_: [mine])
         now[0] = -SET_UP
         saving = Saving(saver, mesh, [], iterations, every, arrays_of(8))
@@ -128,6 +131,7 @@ def solved(monkeypatch):
     monkeypatch.setattr(module, "CopyGuard", lambda _: Mock(lost=False, has_save=True))
     monkeypatch.setattr(Team, "of", lambda _: Team([], [], []))
     saver, mesh = Mock(team=[SimpleNamespace(host=host) for host in "ab"]), Mesh(0, ["a"])
+    saver.slow_disks = []
     saver.stage_all, saver.secure_all = lambda *_: [], Mock(return_value=[])
     saving = Saving(
         saver, mesh, [0, 50], ITERATIONS, None, arrays_of(8), True, changes := Changes()

@@ -56,6 +56,10 @@ It is also sent as soon as a node drains, the job parks, or naming the volume fa
 A model's stress test lost two nodes 13 s apart, and went back to iteration 26 both times. An epoch that follows a failure now makes one early save, at Young's gap for a failure a minute: √(120 c) seconds.
 The later ones are spaced from there, so it partly replaces one of them.
 
+## What fewer saves broke
+
+Spares offer themselves when they come and after each save, and the leader forgot an offer that didn't pay at that moment. With saves so rare, a node that had rebooted stayed out, which a fault test showed. An offer now stands while its nodes are up.
+
 ## Reading less
 
 Each of 64 machines read 18 GB in a job with three saves and one change of team. By count, 4.8 GB was the check of all copies after that change, and as much each scrub, of which the first came 5 s after the first save.

@@ -47,10 +47,13 @@ class Changes:
         self._surplus: Regrouping | None = None
 
     def note_roster(self, team: Sequence[Member], roster: Mapping[str, Member]) -> None:
+        offered = (roster.get(name) for name in (self.offer.nodes if self.offer else ()))
+        if any(node and (node.draining or not node.up) for node in offered):
+            self.offer = None
         listed = (roster.get(node.name, node) for node in team)
         if leaving := {node.name: node.life for node in listed if node.draining}:
             names = tuple(leaving)
-            ending = Ending(f"the job let {_named(names)} go, to be stopped", planned=names)
+            ending = Ending(f"the job let {named(names)} go, to be stopped", planned=names)
             self.drain = Regrouping(ending, tuple(leaving.values()))
 
     def note_wanted(self, team: Sequence[Member], wanted: int | None) -> None:
@@ -63,10 +66,10 @@ class Changes:
         """With `left` iterations to go, each of `pace` seconds, and saves of `save` seconds."""
         if (leaving := self.drain or self._surplus) or pace is None or not (offer := self.offer):
             return leaving
-        self.offer = None
         if left * pace * offer.gain <= _SECONDS + _SAVES * save + _ITERATIONS * pace:
-            return None
-        return Regrouping(Ending(f"the job took on {_named(offer.nodes)}", planned=offer.nodes))
+            return None  # it stands, since the next comes only after a save
+        self.offer = None
+        return Regrouping(Ending(f"the job took on {named(offer.nodes)}", planned=offer.nodes))
 
 
 def gain(before: Sequence[Member], after: Sequence[Member], rows: int) -> float:
@@ -82,7 +85,7 @@ def gain(before: Sequence[Member], after: Sequence[Member], rows: int) -> float:
     return 1 - load(after) / load(before)
 
 
-def _named(nodes: Sequence[str]) -> str:
+def named(nodes: Sequence[str]) -> str:
     if len(nodes) > _MOST_NAMED:
         return f"{len(nodes)} nodes"
     return f"node{'s' * (len(nodes) > 1)} {', '.join(nodes)}"

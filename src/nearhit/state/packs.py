@@ -12,7 +12,7 @@ import mmap
 import os
 import struct
 import threading
-from collections.abc import Iterable, Iterator
+from collections.abc import Callable, Iterable, Iterator
 from concurrent.futures import ThreadPoolExecutor, wait
 from contextlib import suppress
 from pathlib import Path
@@ -21,6 +21,7 @@ from typing import NamedTuple, Self
 import xxhash
 
 from nearhit import touched_memory
+from nearhit.clock import awake
 from nearhit.cluster.disk.direct import open_direct, read_at, write_at
 from nearhit.cluster.disk.files import sync_folder
 from nearhit.cluster.disk.space import reserve
@@ -34,6 +35,9 @@ FORMAT = 1
 """For people and tools. No reader heeds it, since the manifest has its own."""
 _MAGIC = b"nearhit pack"
 _HEADER = struct.Struct("<12sIQ")
+
+Advancing = Callable[[float, int], None]
+"""Is told a disk's bytes a second and the bytes of a pack that are left, and may raise."""
 
 
 class Extent(NamedTuple):
@@ -183,6 +187,7 @@ class PackWriter:
         self.partial = partial
         self._path = path
         self._end, self._appending = size, threading.Lock()
+        self._written, self._seconds = 0, 0.0
         self._encoder = ThreadPoolExecutor(1, "parity")
         """It works while the caller waits for the disk, and its thread ends when it is dropped."""
         _HEADER.pack_into(header := aligned_buffer(PAGE), 0, _MAGIC, FORMAT, size)
@@ -200,14 +205,22 @@ class PackWriter:
     def write(self, offset: int, data: memoryview) -> None:
         """Write a block from an aligned buffer, and append its parity. Only once for each."""
         encoding = self._encoder.submit(parity.encode, parity.Shards(offset, len(data)), data)
+        began = awake()
         try:
             self._write(offset, data)
         finally:
+            seconds = awake() - began
             wait([encoding])  # the buffer is the caller's
         pages = encoding.result()
         with self._appending:
+            self._written, self._seconds = self._written + len(data), self._seconds + seconds
             at, self._end = self._end, self._end + len(pages)
         write_at(self._descriptor(), pages, at)
+
+    @property
+    def rate(self) -> float:
+        """The bytes a second at which the disk has taken the blocks. 0 if it has taken none."""
+        return self._written / max(self._seconds, 1e-9)
 
     def _write(self, offset: int, data: memoryview) -> None:
         reached("pack.writing", **self._details)

@@ -12,12 +12,13 @@ from concurrent.futures import Executor
 from contextlib import contextmanager
 from enum import IntFlag
 
+import msgspec
 import numpy as np
 
 from nearhit import waits
 from nearhit.clock import awake
 from nearhit.cluster.registry.base import RegistryUnavailable
-from nearhit.jobs.regrouping import Changes, Regrouping
+from nearhit.jobs.regrouping import Changes, Regrouping, named
 from nearhit.jobs.team import Team
 from nearhit.jobs.worker.save_schedule import LONGEST_GAP, Schedule
 from nearhit.state.arrays import Saves
@@ -61,6 +62,13 @@ class Order(IntFlag):
     """The save is staged, but travels only if the job's end takes long or comes to need it."""
 
 
+class _Secured(msgspec.Struct, array_like=True):
+    """A worker's tiles of one save, and the nodes whose slow disks it goes round."""
+
+    tiles: list[Tile]
+    slow_disks: list[str]
+
+
 _SAVES = {Order.STATE: Saves.ALWAYS, Order.DATA: Saves.ONCE}
 
 
@@ -89,6 +97,8 @@ class Saving:
         """The iteration of the last save that was begun."""
         self.seconds: list[float] = []
         self._delay = "" if saver.can_save else _ONE_DISK
+        self._slow_disks: set[str] = set()
+        """Leader: the nodes whose disks the last save went round."""
         self._lasting: list[Tile] | None = None
         """Leader: the tiles that the next save carries over. None if it must write them."""
         self.manifest: Manifest | None = None
@@ -130,7 +140,10 @@ class Saving:
         """What the user should know about the saves, if anything."""
         if self._regrouping and (self._idle.is_set() or self.was_busy_within(0)):
             return ""  # it cancels other work, which is no cause for alarm
-        return self._delay or self._guard.problem or self._saver.shortage
+        problem = self._delay or self._guard.problem or self._saver.shortage
+        if self._slow_disks and not problem:
+            return f"saves go round the slow disk of {named(sorted(self._slow_disks))}"
+        return problem
 
     @property
     def can_save(self) -> bool:
@@ -290,8 +303,13 @@ class Saving:
             due |= self._is_time_to_retry()
         if not due:
             return Order.NONE
-        renews = self._saver.has_surplus and self._retry_after is None and not (last or urgent)
-        return Order.EVERYTHING if renews else self._needed
+        may_renew = self._retry_after is None and not (last or urgent)
+        return Order.EVERYTHING if may_renew and self._should_move_lasting() else self._needed
+
+    def _should_move_lasting(self) -> bool:
+        """Each commit reads all copies of it, and so would wait for a slow disk that has one."""
+        holders = {node for tile in self._lasting or () for node in tile.holders}
+        return self._saver.has_surplus or bool(holders & self._slow_disks)
 
     def _should_stand_by(self) -> bool:
         """Only in memory, where staging costs the end of the job next to nothing."""
@@ -404,11 +422,12 @@ class Saving:
             raise
         return groups
 
-    def _secure(self, groups: list[list[Staged]]) -> list[Tile]:
+    def _secure(self, groups: list[list[Staged]]) -> _Secured:
         try:
-            return [tile for packs in groups for tile in self._saver.secure_all(packs)]
+            tiles = [tile for packs in groups for tile in self._saver.secure_all(packs)]
         finally:
             _release(groups)
+        return _Secured(tiles, self._saver.slow_disks)
 
     def _clear_the_way(self) -> None:
         """Collective. A save that is running would wait for the slow node as a partner too."""
@@ -449,21 +468,22 @@ class Saving:
     def _complete(
         self, iteration: int, order: Order, staged: list[list[Staged]] | str, meta: bytes
     ) -> None:
-        mine: list[Tile] | str
+        mine: _Secured | str
         if Order.STANDBY in order:
             self._stand_by(iteration)
         try:
             mine = staged if isinstance(staged, str) else self._secure(staged)
         except (OSError, SaveDelayed) as error:
             mine = self._blame(error)
-        parts = self._mesh.gather(mine, list[Tile] | str, (_SAVED, iteration, 0))
+        parts = self._mesh.gather(mine, _Secured | str, (_SAVED, iteration, 0))
         if self._mesh.rank:
             return
         if failures := [part for part in parts if isinstance(part, str)]:
             raise SaveDelayed(failures[0])
         if (carried := [] if Order.DATA in order else self._lasting) is None:
             raise SaveDelayed("the data term must be saved again")
-        tiles = [*carried, *(tile for part in parts for tile in part)]
+        tiles = [*carried, *(tile for part in parts for tile in part.tiles)]
+        self._slow_disks = {node for part in parts for node in part.slow_disks}
         arrays = [tiling.described(part.array) for part in self.parts(order | Order.DATA)]
         self._keep(self._saver.commit(iteration, tiles, meta, arrays))
         self._lasting = self._lasting_of(tiles)
@@ -471,7 +491,7 @@ class Saving:
         self.seconds.append(awake() - self._began)
         self._delay, self._retry_after, self._is_stuck = "", None, False
         self._follows_a_failure &= Order.STATE not in order
-        if written := sum(tile.size for tile in parts[0]):
+        if written := sum(tile.size for tile in parts[0].tiles):
             self._schedule.duration = self.seconds[-1] * self._bytes_of(Order.STATE) / written
         self.patience = max(4 * self._schedule.duration, 5.0)
 

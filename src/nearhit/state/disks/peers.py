@@ -9,7 +9,7 @@ from nearhit.parallel import parallel_map
 from nearhit.state.disks import protocol
 from nearhit.state.disks.protocol import Broadcast, Disk, Done, Operation, Refused, Working
 from nearhit.state.errors import Fenced, SaveDelayed
-from nearhit.state.packs import Block
+from nearhit.state.packs import Advancing, Block
 from nearhit.wire.connection import Connection
 
 CONNECT_SECONDS = 2.0
@@ -44,16 +44,25 @@ class Session:
         self.call(protocol.Read(pack, offset, len(into), trickle, mended), seconds)
         self._connection.receive_into(into)
 
-    def put(self, pack: str, size: int, contents: Iterable[tuple[Block, memoryview]]) -> None:
+    def put(
+        self,
+        pack: str,
+        size: int,
+        contents: Iterable[tuple[Block, memoryview]],
+        advancing: Advancing = lambda *_: None,
+    ) -> None:
         """Returns once the pack has been verified and is on that disk."""
         self._request(protocol.Put(pack, size), STALL_SECONDS)
         self._reply()
         self._connection.trickle()
-        for block, data in contents:
+        for number, (block, data) in enumerate(contents):
             protocol.send(self._connection, protocol.Data(block.extents), data)
+            if number and isinstance(reply := self._reply(), Working):  # to the block before
+                advancing(reply.rate, size - block.offset)
         protocol.send(self._connection, protocol.Data([]))
         self._connection.settimeout(sync_seconds(size))
-        self._done()
+        while isinstance(reply := self._reply(), Working):
+            advancing(reply.rate, 0)
 
     def _request(self, operation: Operation, seconds: float) -> None:
         self._connection.settimeout(seconds)

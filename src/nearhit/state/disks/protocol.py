@@ -39,7 +39,10 @@ class _Message(msgspec.Struct, frozen=True, tag=True):
 
 
 class Put(_Message, frozen=True):
-    """Answered by `Working`. Then come `Data` messages until one is empty, and then `Done`."""
+    """Answered by `Working`. Then come `Data` messages until one is empty, and then `Done`.
+
+    Each block is answered by `Working` too.
+    """
 
     pack: PackName
     size: int
@@ -181,6 +184,9 @@ class Request(msgspec.Struct, frozen=True):
 
 class Working(_Message, frozen=True):
     """Sent as a long operation progresses, so that only a stalled one times out."""
+
+    rate: float = 0.0
+    """During a `Put`: the bytes a second at which the disk takes the pack."""
 
 
 class Done(_Message, frozen=True):

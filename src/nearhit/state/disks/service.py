@@ -190,6 +190,7 @@ def _take(
                     writer.write(block.offset, data)
                 except OSError as error:
                     failure = error
+            protocol.send(connection, Working(writer.rate))
         if failure:
             raise failure
         store.fence(epoch)

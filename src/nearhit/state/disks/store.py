@@ -22,6 +22,7 @@ from typing import NamedTuple
 from nearhit.clock import awake
 from nearhit.cluster.disk import nfs
 from nearhit.cluster.disk.files import draft, sync_folder
+from nearhit.state.disks.freeing import freed_later
 from nearhit.state.errors import Fenced
 from nearhit.state.packs import PackReader, PackWriter
 from nearhit.state.steps import reached
@@ -239,7 +240,8 @@ class PackStore:
 
     def discard(self) -> None:
         reached("discard.deleting", folder=str(self.folder))
-        shutil.rmtree(self.folder, ignore_errors=True)  # what stays goes at the next sweep
+        with freed_later([self.folder]):
+            shutil.rmtree(self.folder, ignore_errors=True)  # what stays goes at the next sweep
 
     def _keep_room_for_a_receipt(self) -> None:
         """Or a disk that fills up could take no receipt, and so never delete a save."""

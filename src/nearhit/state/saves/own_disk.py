@@ -3,9 +3,11 @@
 import threading
 from collections.abc import Callable
 from concurrent.futures import Future, wait
+from functools import partial
 
 from nearhit.clock import awake
 from nearhit.state.disks import peers
+from nearhit.state.packs import Advancing
 from nearhit.state.saves.staging import Staged
 
 _LOOK_SECONDS = 0.05
@@ -27,7 +29,7 @@ class OwnDisk:
         """Give writes that were only cancelled the time to notice."""
         wait(self._abandoned, _SETTLE_SECONDS)
 
-    def keep(self, staged: Staged) -> None:
+    def keep(self, staged: Staged, advancing: Advancing) -> None:
         if not all(write.done() for write in self._abandoned):
             raise OSError("its disk has stalled")
         written: Future[BaseException | None] = Future()  # nobody reads an abandoned one
@@ -41,7 +43,8 @@ class OwnDisk:
 
         def write() -> None:
             try:
-                staged.keep_here(progress, lambda: progress(peers.sync_seconds(staged.size)))
+                syncing = partial(progress, peers.sync_seconds(staged.size))
+                staged.keep_here(progress, syncing, advancing)
                 written.set_result(None)
             except BaseException as failure:
                 written.set_result(failure)

@@ -48,6 +48,7 @@ from nearhit.state.records import (
 )
 from nearhit.state.saves.copies import Copies, lost
 from nearhit.state.saves.departed import DepartedNodes
+from nearhit.state.saves.disk_rates import SLOW, DiskRates
 from nearhit.state.saves.loading import Loading
 from nearhit.state.saves.own_disk import OwnDisk
 from nearhit.state.saves.placement import Placement, disk_of, disk_states, live_disks
@@ -113,6 +114,7 @@ class Saver:
         self._placement = Placement(map(disk_of, team), self.copies)
         self._departed = DepartedNodes(cluster, record.run)
         self._failures: Counter[str] = Counter()
+        self._rates = DiskRates()
         self._waits: list[str] = []
         self._committing = threading.Lock()  # keeps collection away from a running repair
         self._repair_failed = False
@@ -164,6 +166,11 @@ class Saver:
         """From the next save on."""
         self._snapshots.limit = size
 
+    @property
+    def slow_disks(self) -> list[str]:
+        """The nodes whose disks this one's packs have lately gone round."""
+        return self._rates.lately_slow
+
     def reserve_snapshots(self) -> np.ndarray:
         """The memory in which tiles will be staged, for the caller to touch before any save."""
         return as_array(self._snapshots.reserve())
@@ -179,6 +186,7 @@ class Saver:
         most = MOST_PACKS if self._placement.spans_hosts else 1
         count = max(min(most, size // LEAST_SPREAD_PACK, len(tiles)), 1)
         packs: list[Staged] = []
+        self._rates.begin_save()
         try:
             for first in range(count):
                 packs.append(self.stage(iteration, dict([*tiles.items()][first::count]), pool))
@@ -202,12 +210,13 @@ class Saver:
     def stage(self, iteration: int, tiles: Mapping[str, Buffer], pool: Executor | None) -> Staged:
         """Copy the tiles into one pack, after which the caller may change them.
 
-        If neither memory nor this node's disk has room, they go straight to other disks.
+        If memory has no room, and this node's disk has none or is slow, they go straight to others.
         """
         staged = Staged(self._store, self._epoch, iteration, tiles, self._pager)
         try:
             try:
-                staged.fill(self._snapshots, pool)
+                is_slow = self._me.node in self.slow_disks and self._can_do_without(self._me, ())
+                staged.fill(self._snapshots, pool, may_use_disk=not is_slow)
             except OSError as error:
                 staged.release()
                 staged = Staged(self._store, self._epoch, iteration, tiles, self._pager)
@@ -381,30 +390,53 @@ class Saver:
     def _place(self, staged: Staged, number: int, problems: dict[str, str]) -> None:
         """Put the pack on enough disks that have no known `problems`, and release it."""
         holders: list[Disk] = []
-        self._write(staged, number, holders, problems)
+        self._write(staged, number, holders, problems, goes_round=not self.shares_files)
         if not self._placement.enough(holders):
             self._refresh_placement()
-            self._write(staged, number, holders, problems)
+            problems = {node: why for node, why in problems.items() if node not in self.slow_disks}
+            self._write(staged, number, holders, problems, goes_round=False)
+        if self._rates.is_slow(self._me.node, staged.size) and self._can_do_without(self._me, ()):
+            self._rates.go_round(self._me.node)  # next time, since it was staged there
         self._peers.check_open()
         if not self._placement.counts(holders):
+            self._rates.forget()  # a slow disk is better than none
             raise SaveDelayed(self._placement.shortfall(problems))
         staged.holders = tuple(disk.node for disk in holders)
         staged.release()
 
+    def _can_do_without(self, disk: Disk, nor: Collection[str]) -> bool:
+        unusable = {disk.node, *nor}
+        return self._placement.enough([d for d in self._placement.disks if d.node not in unusable])
+
     def _write(
-        self, staged: Staged, number: int, holders: list[Disk], problems: dict[str, str]
+        self,
+        staged: Staged,
+        number: int,
+        holders: list[Disk],
+        problems: dict[str, str],
+        goes_round: bool,
     ) -> None:
-        """Write here and to partners at once, then to other disks in place of any that fails."""
+        """Write here and to partners at once, then to other disks in place of any that fails.
+
+        If it `goes_round` slow disks, they count as failed wherever others can stand in.
+        """
 
         def write(disk: Disk) -> None:
+            def advancing(rate: float, left: int) -> None:
+                self._rates.note(disk.node, rate)
+                is_slow = goes_round and self._rates.is_slow(disk.node, left)
+                if is_slow and self._can_do_without(disk, [*problems]):
+                    self._rates.go_round(disk.node)
+                    raise OSError(SLOW)
+
             try:
                 with self._waiting(f"the disk of {disk.node}"):
                     if disk.id == self._me.id:
-                        self._own_disk.keep(staged)
+                        self._own_disk.keep(staged, advancing)
                     elif not (self._me in holders and self._link(staged, disk)):
                         with self._peers.session(disk) as session:
                             contents = staged.contents(self._peers.check_open)
-                            session.put(staged.pack, staged.size, contents)
+                            session.put(staged.pack, staged.size, contents, advancing)
             except OSError as error:
                 self._peers.check_open()  # or it is no fault of that disk
                 problems[disk.node] = cause(error)

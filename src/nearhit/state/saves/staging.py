@@ -16,6 +16,7 @@ from nearhit.state.offload.pager import Pager
 from nearhit.state.packs import (
     EXTENT_SIZE,
     PAGE,
+    Advancing,
     Block,
     Extent,
     PackReader,
@@ -26,6 +27,7 @@ from nearhit.state.packs import (
     whole_pages,
 )
 from nearhit.state.records import Tile
+from nearhit.state.saves.disk_rates import SLOW
 
 Buffer = np.ndarray | bytes | bytearray | memoryview
 
@@ -171,10 +173,12 @@ class Staged:
             for name, p in self._places.items()
         ]
 
-    def fill(self, snapshots: Snapshots, pool: Executor | None) -> None:
+    def fill(self, snapshots: Snapshots, pool: Executor | None, may_use_disk: bool = True) -> None:
         padding = self.size - sum(place.stop - place.start for place in self._places.values())
         self._snapshots, self._memory = snapshots, snapshots.borrow(self.size, padding)
         if self._memory is None:
+            if not may_use_disk:
+                raise OSError(SLOW)
             self._writer = self._store.writer(self.pack, self.size, self._epoch)
             self._reader = PackReader(self._writer.partial)
         local: Any = threading.local()
@@ -213,7 +217,9 @@ class Staged:
         self._blocks[number] = Block(extents)
         return data
 
-    def keep_here(self, check: Callable[[], None], before_sync: Callable[[], None]) -> None:
+    def keep_here(
+        self, check: Callable[[], None], before_sync: Callable[[], None], advancing: Advancing
+    ) -> None:
         """Make the copy on this node's disk durable, unless one of the callbacks raises."""
         if self._durable:
             return
@@ -221,6 +227,7 @@ class Staged:
             with self._store.writer(self.pack, self.size, self._epoch) as writer:
                 for block, data in self.contents(check):
                     writer.write(block.offset, data)
+                    advancing(writer.rate, self.size - block.offset - block.size)
                 before_sync()
                 writer.finish()
         else:
@@ -228,6 +235,7 @@ class Staged:
             if unsynced is None:  # after a failed fsync, a second one would report success
                 raise OSError("its disk has failed to keep these tiles")
             with unsynced:
+                advancing(unsynced.rate, 0)
                 before_sync()
                 unsynced.finish()
         self._durable = True

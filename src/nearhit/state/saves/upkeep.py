@@ -8,6 +8,7 @@ from nearhit import waits
 from nearhit.cluster.handle import Cluster, Member
 from nearhit.parallel import parallel_map
 from nearhit.state.disks import protocol
+from nearhit.state.disks.freeing import freed_later
 from nearhit.state.disks.peers import CONNECT_SECONDS, FAN_OUT, Peers
 from nearhit.state.disks.store import shared_stores
 from nearhit.state.errors import StateLost
@@ -79,8 +80,10 @@ def discard(cluster: Cluster, job: str, run: str | None = None) -> None:
 def delete_saves(cluster: Cluster, run: str, finished: bool = False) -> None:
     """Of a run whose record allows it, or that the caller knows to be `finished` or given up."""
     peers = Peers(cluster.secret, run, None)
-    peers.broadcast(protocol.Sweep(finished), live_disks(cluster.members()))
-    delete_in_folder(cluster, run)
+    # Here too, since a private cluster ends only once all that its agents began has.
+    with freed_later([store.folder for store in shared_stores(cluster.folder, run)]):
+        peers.broadcast(protocol.Sweep(finished), live_disks(cluster.members()))
+        delete_in_folder(cluster, run)
 
 
 def delete_in_folder(cluster: Cluster, run: str) -> None:

@@ -1,0 +1,52 @@
+---
+summary: A save takes 2 core-seconds a GB beside the link's 7; packing would gain a tenth of that, and sending the parity or waiting for gaps nothing
+status: stands
+release: 0.6.0
+---
+
+# What a save costs
+
+Where links cost 7 core-seconds a GB, cores are the limit. So we counted each step's, for a GB of state: `python -m benchmarks.state.save_steps`, on a busy Xeon.
+
+| Step | Core-seconds |
+|---|---|
+| Staging: a copy, and checksums for 0.10 | 0.25 |
+| Parity, on both holders | 0.74 |
+| The partner's checksums | 0.10 |
+| Sockets on loopback, both ciphers and both direct writes | 0.90 |
+| The commit | 0.05, and 0.2 for each GB of the data term |
+| A tunnelled link, as [measured on real machines](../iteration/where-the-time-goes.md) | 7 |
+| **All** | **9** |
+
+For the slab's 1.9 GB a machine, that is 4.3 s of four cores. So [fewer saves](saves-by-their-cost.md) gain whole multiples of that, and everything below gains fractions.
+
+## Packing
+
+Bytes a voxel after 40 iterations of a 384²×96 chip, and of tissue. Differences are those of the values' bits as integers.
+
+| Array | Raw | Differences, with one width for 16 | Differences, in byte planes under zstd |
+|---|---|---|---|
+| `volume`, along x | 4 | 3.38, 3.34 | 2.94, 2.88 |
+| `ahead`, from `volume` | 4 | 2.60, 2.45 | 2.28, 2.12 |
+| The dual | 6 | 6 | 6 |
+| The state | 14 | 12.0, 11.8 | 11.2, 11.0 |
+| The data term, along x | 4 | 3.00, 2.95 | 2.83, 2.80 |
+
+A model's prototype had found 10.2 to 11.3 with zstd. The dual is noise, and so are the two low bytes of every float.
+
+| For a GB of state | Saves, of 8.8 core-seconds | Costs | Gains the slab, with its two saves |
+|---|---|---|---|
+| zstd | 1.8 | 1.1 at the measured 2 ns a byte, and the planes' shuffle | Under 0.5 s |
+| Widths, in native code within the staging | 1.3 | About 0.2, by estimate | 0.8 s |
+
+Neither was built. The better would gain under 1% of the job on the dearest links that we have, and lose on real network cards. It would take a second kind of tile, which depends on a tile of another array, and native code in the path of every load.
+
+## What else was weighed
+
+| Idea | Verdict |
+|---|---|
+| Send the parity to the partner | It saves 0.37, and its 3.5% more bytes cost 0.28 |
+| Send only while this node waits in a sum | Both ends pay, and the machine that all wait for was idle for a tenth of its time. Where the link is the limit, [the small window](less-to-redo.md#how-a-save-travels) already fills the gaps |
+| A lower priority for the saving threads | Three quarters of the cost is in the tunnels' processes, and a starved thread can hold the interpreter's lock |
+
+None of these was run.
