@@ -243,8 +243,32 @@ def test_a_large_convolution_between_ports_follows_the_plain_one(n):
     assert_close(decoded(codes)[0], volume, 2e-6)
 
 
-@pytest.mark.parametrize("n", [392, 590])
-def test_threads_that_share_a_plane_give_the_bits_of_one(n):
+def large_plane(n, seed=0):
+    operator = Planes(make_geometry(np.arange(7.0), 20, 20, n, slices=2))
+    operator.kernel(1, kernel := np.empty(operator.kernel_shape, np.float32))
+    return operator, kernel, np.random.default_rng(seed).standard_normal((n, 2, n), np.float32)
+
+
+@pytest.mark.parametrize(("n", "scale", "bead"), [(384, 1, 0), (410, 1e-24, 1e4), (386, 1e20, 1e4)])
+def test_a_change_is_convolved_to_a_ten_thousandth_at_any_scale(n, scale, bead):
+    operator, kernel, plane = large_plane(n)
+    plane[5, 0, 9] += bead
+    operator.apply(kernel, change := plane * np.float32(scale), is_change=True)
+    operator.apply(kernel, plane)
+    assert 1e-6 < np.linalg.norm(change / scale - plane) / np.linalg.norm(plane) < 1e-4
+
+
+@pytest.mark.parametrize("value", [0, np.nan, np.inf])
+def test_a_change_keeps_zeros_and_what_is_not_finite(value):
+    operator, kernel, plane = large_plane(384)
+    plane[...] = 0
+    plane[200, 1, 7] = value
+    operator.apply(kernel, plane, is_change=True)
+    assert not (np.isfinite(plane) if value else plane).any()
+
+
+@pytest.mark.parametrize(("n", "is_change"), [(392, False), (590, False), (590, True)])
+def test_threads_that_share_a_plane_give_the_bits_of_one(n, is_change):
     geometry, volume, _ = rounded_case(n, slices=2)
     operator, codes = Planes(geometry), one_of(new_codes(geometry, WHOLE, np.array([0])), 0)
     operator.kernel(1, kernel := np.empty(operator.kernel_shape, np.float32))
@@ -253,9 +277,9 @@ def test_threads_that_share_a_plane_give_the_bits_of_one(n):
     def outcome(pool):
         reply = one_of(new_codes(geometry, 6, np.array([0])), 0)
         kept = np.zeros((n, owed.owed_bytes(codes.width)), "u1"), np.zeros(owed.notes_shape(n))
-        convolve = partial(operator.convolve, kernel, pool=pool)
+        convolve = partial(operator.convolve, kernel, pool=pool, is_change=is_change)
         owed.answer(lambda *ports: convolve(ports), codes, reply, *kept, True)
-        operator.apply(kernel, whole := volume.copy(), pool=pool)
+        operator.apply(kernel, whole := volume.copy(), pool, is_change)
         return [each.tobytes() for each in (whole, reply.array, *kept)]
 
     with ThreadPoolExecutor(3) as pool:

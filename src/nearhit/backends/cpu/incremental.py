@@ -82,4 +82,4 @@ class _Step(Misses):
         if plane < self._stiff:
             return super()._operate(plane, source, target, tables)
         ports = half_port(source), half_port(target, 1 / self._norm)
-        self._node.operator.convolve(tables[0], ports, self._node.pool)
+        self._node.operator.convolve(tables[0], ports, self._node.pool, is_change=True)

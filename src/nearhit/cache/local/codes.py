@@ -155,8 +155,8 @@ class Update:
         """For one place: `codes = round(kept + values)`, and `kept += values - codes`.
 
         Codes that are `WHOLE` leave nothing over, and so need no `kept`.
-        It adds the values' squares to `figures[0]`, and a signed sample of one value in `PIECE` to
-        `figures[1 + row]`. With a set of `figures` for each piece of a row, threads may share it.
+        It adds the values' squares to `figures[row, 0]`, and a signed sample of one in `PIECE` to
+        `figures[row, 1]`. Threads may share it, if each has its own rows.
         """
         table = _NO_TABLE if kept is None else self._arguments(kept, (0, 0))
         return codes._port(_ANSWER, table, figures, None)

@@ -38,7 +38,6 @@ typedef struct Coder {
     Where origin;             /* of this port's arrays in the whole table */
     const struct Coder *also; /* more codes, for OPEN to add */
     Pieces codes, kept;
-    Py_ssize_t figures_apart; /* if each piece of a row has its own */
     PyObject *held;
     Py_buffer views[ARRAYS];
 } Coder;
@@ -215,9 +214,9 @@ INLINE int update(const Coder *c, Where at, float *restrict given, const int act
     const char *before = bits && is_sound(c, at, kept, bits) ? kept : zeros;
     load_kept(before, old, bits ? bits : WHOLE);
     if (action == ANSWER) {
-        double *figures = (double *)c->views[FIGURES].buf + at.piece * c->figures_apart;
+        double *figures = (double *)c->views[FIGURES].buf + 2 * at.row;
         const float sample = given[(at.row * 37u + at.piece * 59u) % PIECE];
-        figures[0] += sum_of_squares(given), figures[1 + at.row] += mix(at.piece) & 1 ? sample : -sample;
+        figures[0] += sum_of_squares(given), figures[1] += mix(at.piece) & 1 ? sample : -sample;
         EACH_VALUE values[i] = old[i] += given[i];
         encode(c, at, values, codes);
         EACH_VALUE values[i] = old[i] - values[i];
@@ -285,7 +284,7 @@ static int holds(const Py_buffer *view, const Port *port, size_t bytes) {
 static int is_usable(const Coder *c) {
     const Py_buffer *v = c->views;
     const Port *p = &c->port;
-    int usable = c->action != ANSWER || v[FIGURES].len == 8 * (1 + p->rows) * (c->figures_apart ? p->pieces : 1);
+    int usable = c->action != ANSWER || v[FIGURES].len == 16 * p->rows;
     if (c->action == PAY) usable &= c->kept_bits == LEDGER && v[FIGURES].len == (Py_ssize_t)sizeof(Terms) * p->places;
     if (c->action != ADD) {
         usable &= 1ull << c->bits % 64 & 0x10001157Cull && holds(v + CODES, p, code_bytes(c->bits));
@@ -316,7 +315,6 @@ static PyObject *port(PyObject *self, PyObject *args) {
         c->port.pass = c->action == OPEN ? pass_open : c->action == SEND ? pass_send
                        : c->action == PAY ? pass_pay : c->action == ANSWER ? pass_answer : pass_add;
         c->port.touches = touches;
-        c->figures_apart = c->views[FIGURES].ndim == 2 ? 1 + c->port.rows : 0;
     }
     if (made && is_usable(c)) {
         c->codes = pieces_of(c->views + CODES, code_bytes(c->bits));

@@ -48,10 +48,11 @@ def answer(
     """
     notes[1 : None if fresh else 2] = 0
     update = Table(1, reply.width, _BITS, notes.view(np.uint32)[:1]).update(fresh=fresh)
-    figures = np.zeros((-(-reply.width // PIECE), len(notes) - 1))
+    figures = np.zeros((len(notes) - 2, 2))  # for each row, its squares and its sketch
     kept = None if owed is None else owed[None]
     operate(difference.reader(), update.answerer(kept, reply, figures))
-    notes[1:] += figures.sum(0)
+    notes[1] += figures[:, 0].sum()
+    notes[2:] += figures[:, 1]
     update.check("what an owner had still to answer")
     return float(notes[1]), PIECE * float(notes[2:] @ notes[2:])
 

@@ -7,6 +7,8 @@ from types import ModuleType
 # The layouts of the native code's working memory, which checks every size that it is given.
 PANEL_GAP = 3
 DFT_WORK = 372
+PLANE_ROWS, PLANE_COLUMNS = 72, 32
+PLANE_CHUNK = 16
 GRID_ROWS, GRID_MARGIN = 42, 24
 LINE_WORK = 32
 TAPS = 6

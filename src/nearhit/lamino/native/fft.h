@@ -66,15 +66,6 @@ INLINE void dft4(cvec *a, cvec *b, cvec *c, cvec *d) {
     *a = add(s0, s1), *b = sub_i(d0, d1), *c = sub(s0, s1), *d = add_i(d0, d1);
 }
 
-INLINE void dft8(cvec *x) {
-    cvec e0 = x[0], e1 = x[2], e2 = x[4], e3 = x[6], o0 = x[1], o1 = x[3], o2 = x[5], o3 = x[7];
-    dft4(&e0, &e1, &e2, &e3);
-    dft4(&o0, &o1, &o2, &o3);
-    o1 = scaled(sub_i(o1, o1), (float)M_SQRT1_2), o3 = scaled(add_i(o3, o3), (float)M_SQRT1_2);
-    x[0] = add(e0, o0), x[1] = add(e1, o1), x[2] = sub_i(e2, o2), x[3] = sub(e3, o3);
-    x[4] = sub(e0, o0), x[5] = sub(e1, o1), x[6] = add_i(e2, o2), x[7] = add(e3, o3);
-}
-
 INLINE void dft_odd(cvec *x, const int radix) {
     cvec sums[4], differences[4], first = x[0];
     UNROLLED for (int j = 1; j <= radix / 2; j++) {
@@ -93,8 +84,7 @@ INLINE void dft_odd(cvec *x, const int radix) {
 
 INLINE void small_dft(cvec *x, const int radix) {
     cvec first = x[0];
-    if (radix == 8) dft8(x);
-    else if (radix == 4) dft4(x, x + 1, x + 2, x + 3);
+    if (radix == 4) dft4(x, x + 1, x + 2, x + 3);
     else if (radix == 2) x[0] = add(first, x[1]), x[1] = sub(first, x[1]);
     else dft_odd(x, radix);
 }
@@ -130,6 +120,7 @@ INLINE void dft(cvec *x, const int radix) {
 /* The kinds of a pass. The first two work in place, and HALF has no samples after `half_length`. The others
  * are for the frequencies of a transform that is padded to twice the length. ODD's inverse adds to the samples. */
 typedef enum { PLAIN, HALF, EVEN, ODD } Kind;
+enum { CHUNK = 16 }; /* the butterflies of such a pass at a time, whose samples stay in the nearest cache */
 
 static idx half_length(const Fft *fft) { return fft->length / fft->radices[0] * ((fft->radices[0] + 1) / 2); }
 
@@ -138,8 +129,7 @@ typedef struct {
     idx span, count; /* the distance between parts, and the butterflies to make */
     const float *twiddles;
     Upcoming *upcoming;
-    cvec *samples; /* of EVEN and ODD, which may be the parts' memory */
-    idx sample_span;
+    cvec *samples; /* of EVEN and ODD: CHUNK for each part */
 } Pass;
 
 /* Keeps a compiler from giving every address of a loop a register of its own. */
@@ -160,24 +150,57 @@ INLINE Legs legs_of(cvec *first, idx span) {
 
 #define LEG(legs, k) (*(cvec *)((legs).fours[(k) / 4] + (legs).offsets[(k) % 4]))
 
+/* A DFT from each `take(k)` to `give(k, value)`. One of 8 takes its values late and gives them early,
+ * since it has more of them than 16 registers hold. */
+#define DFT(radix, take, give)                                                            \
+    do {                                                                                  \
+        cvec values[12];                                                                  \
+        UNROLLED for (int half = 0; half < 2 && radix == 8; half++) {                     \
+            const cvec x0 = take(half), x2 = take(half + 4), s0 = add(x0, x2), d0 = sub(x0, x2);      \
+            const cvec x1 = take(half + 2), x3 = take(half + 6), s1 = add(x1, x3), d1 = sub(x1, x3);  \
+            cvec *four = values + 4 * half;                                               \
+            four[0] = add(s0, s1), four[2] = sub(s0, s1), four[1] = sub_i(d0, d1), four[3] = add_i(d0, d1); \
+        }                                                                                 \
+        UNROLLED for (int k = 0; k < 4 && radix == 8; k++) {                              \
+            const cvec odd = turned(values[k + 4], k, 8);                                 \
+            give(k, add(values[k], odd)), give(k + 4, sub(values[k], odd));               \
+        }                                                                                 \
+        UNROLLED for (int k = 0; k < radix && radix != 8; k++) values[k] = take(k);       \
+        if (radix != 8) dft(values, radix);                                               \
+        UNROLLED for (int k = 0; k < radix && radix != 8; k++) give(k, values[k]);        \
+    } while (0)
+
+typedef struct {
+    Legs parts;
+    cvec *samples;
+    const float *twiddles;
+} Butterfly;
+
+#define SAMPLE(b, k) (*(kind >= EVEN ? (b)->samples + (k) * CHUNK : &LEG((b)->parts, k)))
+
+INLINE cvec take_leg(const Butterfly *b, const int k, const int radix, const int inverse, const Kind kind) {
+    if (inverse && !k && kind != ODD) return swapped(LEG(b->parts, k));
+    if (inverse) return times(swapped(LEG(b->parts, k)), b->twiddles + 2 * k);
+    if (kind == HALF && k >= (radix + 1) / 2) return (cvec){{0}, {0}};
+    return kind == ODD ? turned(SAMPLE(b, k), k, 2 * radix) : SAMPLE(b, k);
+}
+
+INLINE void give_leg(const Butterfly *b, const int k, cvec x, const int radix, const int inverse, const Kind kind) {
+    if (!inverse) LEG(b->parts, k) = k || kind == ODD ? times(x, b->twiddles + 2 * k) : x;
+    else if (kind == ODD) SAMPLE(b, k) = add(SAMPLE(b, k), swapped(turned(x, k, 2 * radix)));
+    else if (kind != HALF || k < (radix + 1) / 2) SAMPLE(b, k) = swapped(x);
+}
+
 INLINE void butterflies(const Pass p, const int radix, const int inverse, const Kind kind) {
-    const int present = kind == HALF ? (radix + 1) / 2 : radix;
-    Legs sides[2] = {legs_of(p.parts, p.span), legs_of(p.samples, p.sample_span)};
-    const Legs *from = sides + (kind >= EVEN && !inverse), *to = sides + (kind >= EVEN && inverse);
+    Butterfly b = {legs_of(p.parts, p.span), p.samples, p.twiddles};
     idx credit = p.upcoming->credit;
-    for (const float *w = p.twiddles, *end = w + 2 * radix * p.count; w < end; w += 2 * radix) {
-        cvec x[12];
+    for (const float *end = p.twiddles + 2 * radix * p.count; b.twiddles < end; b.twiddles += 2 * radix) {
         request_some(p.upcoming, &credit);
-        UNROLLED for (int k = 0; k < radix; k++)
-            if (inverse) x[k] = k || kind == ODD ? times(swapped(LEG(*from, k)), w + 2 * k) : swapped(LEG(*from, k));
-            else if (k >= present) x[k] = (cvec){{0}, {0}};
-            else x[k] = kind == ODD ? turned(LEG(*from, k), k, 2 * radix) : LEG(*from, k);
-        dft(x, radix);
-        UNROLLED for (int k = 0; k < radix; k++)
-            if (!inverse) LEG(*to, k) = k || kind == ODD ? times(x[k], w + 2 * k) : x[k];
-            else if (kind == ODD) LEG(*to, k) = add(LEG(*to, k), swapped(turned(x[k], k, 2 * radix)));
-            else if (k < present) LEG(*to, k) = swapped(x[k]);
-        UNROLLED for (int i = 0; i < 6; i++) STEP(sides[i / 3].fours[i % 3], sizeof(cvec));
+#define TAKE_LEG(k) take_leg(&b, k, radix, inverse, kind)
+#define GIVE_LEG(k, x) give_leg(&b, k, x, radix, inverse, kind)
+        DFT(radix, TAKE_LEG, GIVE_LEG);
+        UNROLLED for (int i = 0; 4 * i < radix; i++) STEP(b.parts.fours[i], sizeof(cvec));
+        if (kind >= EVEN) STEP(b.samples, 1);
     }
     p.upcoming->credit = credit;
 }
@@ -214,11 +237,13 @@ INLINE cvec filtered(cvec x, const Task *task, idx position, const Mode mode) {
 
 INLINE void innermost8(cvec *data, idx first, const Task *task, const Mode mode) {
     cvec x[8];
-    UNROLLED for (int k = 0; k < 8; k++) x[k] = data[first + k];
-    if (mode != INVERSE) dft8(x);
-    UNROLLED for (int k = 0; k < 8 && mode != FORWARD; k++) x[k] = filtered(x[k], task, first + k, mode);
-    if (mode != FORWARD) dft8(x);
-    UNROLLED for (int k = 0; k < 8; k++) data[first + k] = mode == FORWARD ? x[k] : swapped(x[k]);
+#define STORED(k) data[first + (k)]
+#define STORE(k, value) (STORED(k) = mode == FORWARD ? value : swapped(value))
+#define KEEP(k, value) (x[k] = value)
+#define FILTERED(k) filtered(mode == INVERSE ? STORED(k) : x[k], task, first + (k), mode)
+    if (mode == FORWARD) DFT(8, STORED, STORE);
+    if (mode > INVERSE) DFT(8, STORED, KEEP);
+    if (mode != FORWARD) DFT(8, FILTERED, STORE);
 }
 
 #define FOUR(i) UNROLLED for (int i = 0; i < 4; i++)
@@ -265,56 +290,45 @@ NOT_INLINED void last_pass(cvec *data, idx start, idx stop, const Task *task, in
     switch (task->mode) { MODE(FORWARD) MODE(INVERSE) MODE(FILTER_LANES) MODE(FILTER_COMPLEX) }
 }
 
-/* Transforms the parts that a pass has made of `data[start : start + length]`, given the radices and
- * twiddles after its own. Depth first, so that all but the outermost passes stay in the nearest cache. */
-static void transform_parts(const Fft *fft, const Task *task, cvec *data, idx start, idx length,
+/* Transforms `count` parts of `each` values from `data[start]` on, given the radices and twiddles from
+ * this level on. Depth first, so that all but the outermost passes stay in the nearest cache. */
+static void transform_parts(const Fft *fft, const Task *task, cvec *data, idx start, idx count, uint32_t each,
                             const float *twiddles, int level) {
     const int radix = fft->radices[level];
-    if (level + 1 == fft->levels) return last_pass(data, start, start + length, task, radix);
-    const uint32_t each = (uint32_t)length / fft->radices[level - 1], span = each / radix;
-    for (idx part = start; part < start + length; part += each) {
+    if (level + 1 == fft->levels) return last_pass(data, start, start + count * each, task, radix);
+    const uint32_t span = each / radix;
+    for (idx part = start; count--; part += each) {
         Pass pass = {data + part, span, span, twiddles, task->upcoming};
         if (task->mode != INVERSE) passes[radix](&pass, 0, PLAIN);
-        transform_parts(fft, task, data, part, each, twiddles + 2 * each, level + 1);
+        transform_parts(fft, task, data, part, radix, span, twiddles + 2 * each, level + 1);
         if (task->mode != FORWARD) passes[radix](&pass, 1, PLAIN);
     }
 }
 
 static idx first_span(const Fft *fft) { return (uint32_t)fft->length / fft->radices[0]; }
 
-static void after_first_pass(const Fft *fft, const Task *task, cvec *panel, idx start, idx length) {
-    transform_parts(fft, task, panel, start, length, fft->twiddles + 4 * fft->length, 1);
+static void after_first_pass(const Fft *fft, const Task *task, cvec *data, idx start, idx count, idx span) {
+    transform_parts(fft, task, data, start, count, span, fft->twiddles + 4 * fft->length, 1);
 }
 
 /* Transforms a panel in place. The inverse is not normalised. */
 static void transform(const Fft *fft, Task task, cvec *panel, Kind kind) {
     const Pass pass = {panel, first_span(fft), first_span(fft), fft->twiddles + 2 * fft->length, task.upcoming};
     if (task.mode != INVERSE) passes[fft->radices[0]](&pass, 0, kind);
-    after_first_pass(fft, &task, panel, 0, fft->length);
+    after_first_pass(fft, &task, panel, 0, fft->radices[0], pass.span);
     if (task.mode != FORWARD) passes[fft->radices[0]](&pass, 1, kind);
 }
 
-/* The first pass of a transform that is padded with zeros to twice the length, from butterfly `first` on.
- * The parts of the odd frequencies follow those of the even. */
-static void padded_pass(const Fft *fft, Pass pass, idx first, int inverse) {
+/* A chunk of the first pass of a transform that is padded with zeros to twice the length, from butterfly
+ * `first` on. The parts of the odd frequencies follow those of the even. */
+INLINE void padded_pass(const Fft *fft, Pass pass, idx first, int inverse) {
     const int radix = fft->radices[0];
     cvec *parts = pass.parts + first;
-    for (int turn = 0; turn < 2; turn++) {
-        const int is_odd = turn == inverse;
+    UNROLLED for (int is_odd = 0; is_odd < 2; is_odd++) {
         pass.parts = parts + is_odd * radix * pass.span;
         pass.twiddles = fft->twiddles + 2 * (radix * first + !is_odd * fft->length);
         passes[radix](&pass, inverse, is_odd ? ODD : EVEN);
     }
-}
-
-/* All of such a transform, between `samples` and `panel`, which may be the same. */
-static void transform_padded(const Fft *fft, Task task, cvec *samples, cvec *panel) {
-    const idx span = first_span(fft);
-    const Pass pass = {panel, span, span, NULL, task.upcoming, samples, span};
-    if (task.mode != INVERSE) padded_pass(fft, pass, 0, 0);
-    after_first_pass(fft, &task, panel, 0, fft->length);
-    after_first_pass(fft, &task, panel, fft->length, fft->length);
-    if (task.mode != FORWARD) padded_pass(fft, pass, 0, 1);
 }
 
 /* Of one transform. */

@@ -19,9 +19,13 @@ _SPILL_COST = {8: 6, 9: 5, 10: 3, 12: 3}
 class Fft:
     """A transform whose length is a multiple of 8, from 16 on, with no prime factor above 7."""
 
-    def __init__(self, length: int) -> None:
+    def __init__(self, length: int, chunk: int = 8) -> None:
+        """The first pass leaves parts whose length is a multiple of `chunk`."""
         self.length = length
-        self.radices = np.array(_plan(length, builds.operators().lanes() == 8)[1], np.int32)
+        spills: tuple[int, ...] = ()
+        if builds.operators().lanes() == 8:  # only without chunks do 8 legs crowd the cache
+            spills = tuple(radix for radix in _SPILL_COST if radix > 8 or chunk == 8)
+        self.radices = np.array(_plan(length, spills, chunk)[1], np.int32)
         parts = length // np.cumprod([1, *self.radices[:-2]])
         tables = [_twiddles(length, self.radices[0], 0.5), *map(_twiddles, parts, self.radices)]
         self.twiddles = np.concatenate(tables)
@@ -35,16 +39,16 @@ class Fft:
         return 8 * fast_length(max(2, -(-least // 8)), _PRIMES)
 
     @classmethod
-    def cheapest(cls, least: int, dimensions: int = 1) -> "Fft":
+    def cheapest(cls, least: int, dimensions: int = 1, chunk: int = 8) -> "Fft":
         """The fastest plan of at least this length, for a transform in so many dimensions."""
         lengths = [cls.next_length(least)]
-        while lengths[-1] < 1.25 * least:
+        while lengths[-1] < max(1.25 * least, least + chunk, 2 * chunk):
             lengths.append(cls.next_length(lengths[-1] + 1))
 
         def cost(length: int) -> float:
-            return length**dimensions * (_PASS_COST[8] + _plan(length)[0])
+            return length**dimensions * (_PASS_COST[8] + _plan(length, (), chunk)[0])
 
-        return cls(min(lengths, key=cost))
+        return cls(min(lengths, key=cost), chunk)
 
 
 def _twiddles(length: int, radix: int, shift: float = 0.0) -> np.ndarray:
@@ -54,15 +58,15 @@ def _twiddles(length: int, radix: int, shift: float = 0.0) -> np.ndarray:
 
 @cache
 def _plan(
-    length: int, spills: bool = False, is_inner: bool = False
+    length: int, spills: tuple[int, ...], chunk: int, is_inner: bool = False
 ) -> tuple[float, tuple[int, ...]]:
     """The cost and the radices of the cheapest passes, outermost first. There are two at least."""
     if is_inner and length in _LAST_PASS_COST:
         return _LAST_PASS_COST[length], (length,)
     best: tuple[float, tuple[int, ...]] = math.inf, ()
     for radix, cost in _PASS_COST.items():
-        if length % (8 * radix) == 0:
-            rest, inner = _plan(length // radix, spills, True)
-            rest += spills * _SPILL_COST.get(radix, 0)
+        if length % (chunk * radix) == 0:
+            rest, inner = _plan(length // radix, spills, 8, True)
+            rest += _SPILL_COST[radix] if radix in spills else 0
             best = (cost + rest, (radix, *inner)) if cost + rest <= best[0] else best
     return best

@@ -1,7 +1,8 @@
 /* Between a plane and its Fourier transform along straight lines, by way of the finer grid.
  *
- * The grid is complex and in natural order. Only a band of its rows is held at a time, which stays in
- * the cache between the samples and the x transform. A margin of repeated columns keeps each sample's
+ * The grid is complex and in natural order, with a row for each of the plane's frequencies in x. So the
+ * grid's own x, here, is the plane's y. Only a band of its rows is held at a time, which stays in
+ * the cache between the samples and the transform. A margin of repeated columns keeps each sample's
  * TAPS x TAPS patch from wrapping around.
  */
 enum { TAPS = 6, TAP_STEPS = 128, TAP_PITCH = 32, MARGIN = 24, BAND = 32, OVERLAP = TAPS - 1 };
@@ -56,7 +57,6 @@ INLINE vec taps_at(const Grid *g, uint64_t place, idx shift) {
 }
 
 #define BOTH(i, first) first, first + 1
-#define PARTNER(i, distance) (2 * i) ^ (distance % LANES), (2 * i + 1) ^ (distance % LANES)
 #define TAP(taps, row) taps[2 * row / LANES][2 * row % LANES]
 
 /* Adds a sample to its patch. Whole vectors are aligned, or the next sample would wait for these stores. */
@@ -76,9 +76,9 @@ INLINE vec interpolated(const Grid *g, const float *patch, int64_t x, const vec 
     UNROLLED for (int row = 0; row < TAPS; row++, STEP(patch, g->pitch))
         UNROLLED for (int v = 0; v < TAP_VECTORS; v++) sums[v] += load(patch + v * LANES) * TAP(down, row);
     UNROLLED for (int v = 0; v < TAP_VECTORS; v++) sum += sums[v] * taps_at(g, x, -v * LANES);
-    if (LANES > 8) sum += SHUFFLE(sum, sum, EACH_PAIR(PARTNER, 8));
-    if (LANES > 4) sum += SHUFFLE(sum, sum, EACH_PAIR(PARTNER, 4));
-    return sum + SHUFFLE(sum, sum, EACH_PAIR(PARTNER, 2));
+    if (LANES > 8) sum += SHUFFLE(sum, sum, EACH_PAIR(SWAPPED_PAIR, 8));
+    if (LANES > 4) sum += SHUFFLE(sum, sum, EACH_PAIR(SWAPPED_PAIR, 4));
+    return sum + SHUFFLE(sum, sum, EACH_PAIR(SWAPPED_PAIR, 2));
 }
 
 /* Reads (FORWARD) or adds the remaining samples whose patches begin before row `stop`. */
@@ -119,7 +119,7 @@ INLINE void move_grid_block(const Plane p, const Grid g, idx row, const Mode mod
         UNROLLED for (int i = 0; i < LANES && mode == INVERSE; i++) tile[i] = load(first + i * stride + 2 * x);
         if (mode == INVERSE) transpose(tile);
         UNROLLED for (int i = 0; i < LANES; i += 2) {
-            cvec *place = p.panel + p.order[x + i / 2], v = mode == FORWARD ? *place : (cvec){tile[i], tile[i + 1]};
+            cvec *place = p.panel + p.places[x + i / 2], v = mode == FORWARD ? *place : (cvec){tile[i], tile[i + 1]};
             v = (cvec){v.re * turn.re - v.im * turn.im, v.re * turn.im + v.im * turn.re};
             turn = mode == FORWARD ? (cvec){-turn.im, turn.re} : (cvec){turn.im, -turn.re};
             if (mode == FORWARD) tile[i] = v.re, tile[i + 1] = v.im;
@@ -131,14 +131,13 @@ INLINE void move_grid_block(const Plane p, const Grid g, idx row, const Mode mod
 }
 
 static void read_lines(const Plane *p, Grid g) {
-    forward_along_y(p, p->blocks);
+    along_x(p, FORWARD, 0, p->strips);
     for (g.top = 0; g.top < g.size + OVERLAP; g.top += BAND) {
         const idx rows = MIN(BAND, g.size + OVERLAP - g.top);
         for (idx row = 0; row < rows; row += LANES) {
             const idx block = (g.top + row) / LANES % p->blocks;
-            load_block(p, block);
             expect_block(p, block + 1);
-            transform_panel(p, (Task){FORWARD}, p->panel);
+            transform_block(p, block, (Task){FORWARD});
             move_grid_block(*p, g, row, FORWARD);
         }
         for (float *line = g.cells; line < g.cells + rows * g.pitch; line += g.pitch)
@@ -159,12 +158,11 @@ static void add_lines(const Plane *p, Grid g) {
             for (int x = 0; x < 2 * MARGIN; x++) line[x] += line[2 * g.size + x];
         for (idx row = 0; row < rows; row += LANES) {
             move_grid_block(*p, g, row, INVERSE);
-            transform_panel(p, (Task){INVERSE}, p->panel);
-            store_block(p, (g.top + row) / LANES, p->n >= LARGE);
+            transform_block(p, (g.top + row) / LANES, (Task){INVERSE});
         }
         memcpy(g.cells, g.cells + BAND * g.pitch, OVERLAP * row_bytes);
     }
-    inverse_along_y(p);
+    along_x(p, INVERSE, 0, p->strips);
 }
 
 INLINE PyObject *with_grid(PyObject *args, const Mode mode) {
@@ -192,7 +190,7 @@ INLINE PyObject *with_grid(PyObject *args, const Mode mode) {
 
     PyThreadState *thread = PyEval_SaveThread();
     g.cells += OVERLAP * g.pitch;
-    memcpy(p.positions, p.order, g.size * sizeof(int32_t)); /* a block is neighbouring rows */
+    for (idx f = 0; f < g.size; f++) p.places[f] = place_of(&p, p.order[f]); /* a block is neighbouring rows */
     for (idx k = 0; k < count; k++)
         add_runs(&g, line + 6 * turn[k], offset, at(samples, turn[k], 0), mode == FORWARD ? 0 : -OVERLAP);
     mode == FORWARD ? read_lines(&p, g) : add_lines(&p, g);

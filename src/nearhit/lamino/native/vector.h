@@ -119,6 +119,16 @@ INLINE vec over_root(float top, vec v) {
 }
 #endif
 
+INLINE ivec larger(ivec a, ivec b) {
+#if defined(__x86_64__) && LANES == 16
+    return (ivec)_mm512_max_epi32((__m512i)a, (__m512i)b);
+#elif defined(__x86_64__) && LANES == 8
+    return (ivec)_mm256_max_epi32((__m256i)a, (__m256i)b);
+#else
+    return (a & (a > b)) | (b & (a <= b));
+#endif
+}
+
 INLINE shorts rounded(vec v) { return as_shorts(nearest(v)); }
 
 /* Stores past the caches, which spares reading what is overwritten. `to` must be aligned. Other

@@ -77,8 +77,8 @@ class Gridding:
 def _lines(angles: bytes, size: int, samples: int) -> tuple[np.ndarray, np.ndarray]:
     """As `gridding.h` takes them, and an order in which neighbours share cells."""
     turns = np.frombuffer(angles)
-    along = np.exp(1j * turns) * size
-    lines = np.column_stack([along * (0.5j / np.pi), along / samples, np.ones_like(along)])
+    along = np.exp(1j * (np.pi / 2 - turns)) * size  # the grid's axes are the plane's, swapped
+    lines = np.column_stack([along * (-0.5j / np.pi), along / samples, np.ones_like(along)])
     return lines, np.argsort(np.mod(turns, 2 * np.pi)).astype(np.int32)
 
 
@@ -101,7 +101,7 @@ def plane_tables(fft: Fft, n: int, scales: np.ndarray | None = None, start: int 
 
 def plane_work(n: int, fft: Fft) -> np.ndarray:
     """This thread's working memory for that transform."""
-    return scratch("work", (2 * (n + 112) * (2 * fft.length + builds.PANEL_GAP),))
+    return scratch("work", (4 * (n + builds.PLANE_ROWS) * (fft.length + builds.PLANE_COLUMNS),))
 
 
 def _window(cells: np.ndarray) -> np.ndarray:

@@ -53,6 +53,7 @@ _SYMMETRY_PIXELS = 2e-3  # how far a point n pixels from the axis may be from it
 _JOIN = 0.5  # the same, for views that are joined
 _RUN = 64  # the columns in a port's piece
 _WIDTH_PER_THREAD = 192  # of a plane that several share
+_LEAST_NARROW = 384  # the width from which a change's work array has 16 bits
 _OFFSET_NORM = 2  # the most that a column of an offset scan counts
 
 
@@ -66,7 +67,7 @@ class Planes:
         self.geometry = geometry
         self._native = builds.operators()
         n, width = geometry.n, geometry.padded_width
-        self._fft = fft = Fft.cheapest(n, dimensions=2)
+        self._fft = fft = Fft.cheapest(n, dimensions=2, chunk=builds.PLANE_CHUNK)
         self._gridding = Gridding(n, width, fft)
         self.angles = np.array(geometry.angles)
         self.offsets = row_frequencies(geometry) * math.sin(geometry.tilt)
@@ -91,11 +92,12 @@ class Planes:
         self._opposite = np.empty(size, np.int32)  # the position of each position's negative
         self._opposite[positions] = positions[-np.arange(size)]
         columns = np.arange(size, dtype=np.int32)
-        if self.mirrored:
+        if self.paired and self.mirrored:
             first = np.minimum(columns, self._opposite)
             columns = (np.cumsum(first == columns, dtype=np.int32) - 1)[first]
-        self._columns = columns, columns[self._opposite]  # where a gain is, and that of -kX
-        blocks = fft.length // lanes + 1 if self.paired else size // lanes
+        self._columns, self._negated = columns, columns[self._opposite]  # of kY's gain, and -kY's
+        self._both_columns = columns, columns if self.mirrored else self._negated  # for kX and -kX
+        blocks = fft.length // lanes + 1 if self.paired or self.mirrored else size // lanes
         self.kernel_shape = (blocks, int(columns.max()) + 1, lanes)
         joined = not geometry.tilt and _same_angles(self.angles, self.angles + np.pi, _JOIN / n)
         self.convolves = joined or not geometry.offset_scan
@@ -146,17 +148,24 @@ class Planes:
             out[...] = whole[:, :1]
 
     def add_lags(self, quadrant: int, lags: np.ndarray, kernel: np.ndarray) -> None:
-        """Add a quadrant to a kernel that began as zeros. Each must be added once."""
-        n, columns = self.geometry.n, self._columns[quadrant]
+        """Add a quadrant to a kernel that began as zeros. Each must be added once, and is lost."""
+        n, work = self.geometry.n, plane_work(self.geometry.n, self._fft)
         whole = lags if lags.shape[1] == 2 else scratch("quadrant", (n, 2, n))
         if whole is not lags:
             whole[:, :1] = lags
         if self.paired:
             whole[:, 1].view(np.uint8)[...] = 0  # as bytes, it is a memset
-        work = plane_work(n, self._fft)
-        self._native.add_to_kernel(self._quadrant, whole, work, kernel, columns, columns)
-        if self.mirrored:  # the other columns have had a share from each of kX and -kX
-            kernel[:, columns[self._opposite == np.arange(len(self._opposite))]] *= 2
+
+        def add(columns: np.ndarray) -> None:
+            self._native.add_to_kernel(self._quadrant, whole, work, kernel, columns, columns)
+
+        if not quadrant:
+            add(self._columns)
+        if self.paired and self.mirrored:  # the other columns have had kY's share and -kY's
+            kernel[:, self._columns[self._opposite == np.arange(len(self._opposite))]] *= 2
+        elif quadrant or self.mirrored:
+            whole[:, 1] *= -1  # which makes it T at dY = -i and dX = j
+            add(self._negated)
 
     def aliased(self, p: int, angles: np.ndarray) -> np.ndarray:
         """Flat indices into plane `p`'s spectrum of the samples whose `kX` or `kY` is beyond pi.
@@ -174,30 +183,45 @@ class Planes:
         stored, columns, lanes = self.kernel_shape
         positions = self._convolution[2]
         size = len(positions)
-        blocks, frequency = size // lanes, -np.arange(size, dtype=np.int32) % size  # y runs down
+        blocks, frequency = size // lanes, np.arange(size, dtype=np.int32)
         negated = frequency % blocks >= stored
         frequency[negated] = size - frequency[negated]
         rows = frequency % blocks * columns * lanes + frequency // blocks
-        return rows[:, None] + lanes * np.array(self._columns)[:, positions][negated.astype(int)]
+        down = np.array(self._both_columns)[:, positions[-np.arange(size)]]  # y runs down
+        return rows + lanes * down[negated.astype(int)].T
 
-    def apply(self, kernel: np.ndarray, plane: np.ndarray, pool: Executor | None = None) -> None:
+    def apply(
+        self,
+        kernel: np.ndarray,
+        plane: np.ndarray,
+        pool: Executor | None = None,
+        is_change: bool = False,
+    ) -> None:
         """Replace `plane` by `backproject(project(plane))`.
 
-        Threads of the `pool` help as they fall idle. The result has the same bits.
+        Threads of the `pool` help as they fall idle. The result has the same bits. If the plane
+        `is_change`, its result may be off by 1e-4, which spares a large one half of its traffic.
         """
         if self.convolves:
-            self.convolve(kernel, plane[::-1], pool)
+            self.convolve(kernel, plane[::-1], pool, is_change)
         else:
             p = int(kernel.flat[0])
             self.backproject(p, self.project(p, plane), plane)
 
-    def convolve(self, kernel: np.ndarray, plane: object, pool: Executor | None = None) -> None:
+    def convolve(
+        self,
+        kernel: np.ndarray,
+        plane: object,
+        pool: Executor | None = None,
+        is_change: bool = False,
+    ) -> None:
         """`apply` on a plane upside down, or from one port to another. Only if it `convolves`."""
         shared = self._work(), np.zeros(2, np.longlong)
+        is_narrow = is_change and self.geometry.n >= _LEAST_NARROW
 
         def take_tasks() -> None:
-            tables, work = self._convolution, self._work()
-            self._native.convolve(tables, plane, work, kernel, self._columns, shared)
+            tables, work, columns = self._convolution, self._work(), self._both_columns
+            self._native.convolve(tables, plane, work, kernel, columns, shared, is_narrow)
 
         with_help(take_tasks, pool, self.geometry.n // _WIDTH_PER_THREAD)
 
