@@ -11,7 +11,6 @@ from nearhit.parallel import split
 from nearhit.spans import batches, length
 from nearhit.team import socket_exchange, trip
 from nearhit.team.groups import GROUPS_VARIABLE, Groups, group_count
-from nearhit.team.lateness import Lateness, Round
 from nearhit.team.mesh import MeshBroken
 from nearhit.team.packing import Packing
 from nearhit.team.socket_exchange import SocketExchange
@@ -148,16 +147,6 @@ def test_a_lost_relay_ends_every_wait(monkeypatch):
             exchange.run(np.zeros(1, int), spread, flip, spread)
 
     exchanging(6, task)
-
-
-def test_a_relay_counts_lateness_for_all_the_nodes_that_it_serves():
-    now = [0.0]
-    lateness, rows = Lateness(9, lambda: now[0]), Round({0: 1, 1: 1, 2: 1}, nodes=3)
-    lateness.open(rows)
-    assert not lateness.note(rows, 0, 1) and not lateness.note(rows, 1, 1)
-    now[0] = 2.0
-    assert lateness.note(rows, 2, 1)
-    assert lateness.take().tolist() == [0, 0, 6, 0, 0, 0, 0, 0, 0]
 
 
 @pytest.mark.parametrize("groups", [1, 2])

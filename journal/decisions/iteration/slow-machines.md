@@ -2,7 +2,7 @@
 summary: Drop a lasting straggler, and don't move its rows
 status: stands
 release: 0.1.0
-replaced: For nodes whose work is slow, by [shares-by-speed](shares-by-speed.md)
+replaced: For nodes whose work is slow, by [shares-by-speed](shares-by-speed.md); its lateness, by the last section
 ---
 
 # Leaving a slow machine behind
@@ -104,3 +104,29 @@ Nine imitation machines in three groups at 500 Mbit/s, on four cores. One link f
 | Outwards | 0.34, 0.23 | 0.95, 0.09 | 12 | 29 |
 
 It costs one system call for each partner and iteration. It has not run on separate machines.
+
+## Links and work, judged apart
+
+A link of 100 Mbit/s still doubled a job's time, since the set-up and six iterations went through it first. One that lost 5% of its packets was kept, and nobody was told.
+The cause was one measure, lateness, for two faults. It could not tell a busy host, which recovers, from a bad link, which doesn't, so it had to be patient with both.
+
+Lateness is gone, with its counting in every message. Each fault is now read where it arises:
+
+- **Work** is a node's own seconds on its rows and planes. It first [gets a smaller share](shares-by-speed.md), and the old rule judges what remains.
+- **A link** is judged by the kernel's counts on every team: its time in transit, and the bytes that were sent again. One that has four times the others' median is named after four iterations and 2 s.
+  It goes if it costs a quarter of an iteration, and the iterations left repay ten.
+- **Before the set-up,** neighbours swap 1 MB, and 4 MB more if one link looks slow. A link under 256 Mbit/s with four times the others' time is left out at once, when that costs only an election.
+  This too takes the kernel's count, since by the clock a starved worker looks the same.
+- **A lost last packet** held the whole team for TCP's 200 ms. The mesh now asks for 50 ms, which Linux allows from 6.15. At 25 ms, the iterations under 5% of loss took 13.1 and 15.6 s, against 19.4 and 19.5.
+  We took 50 to stay above a delayed acknowledgement.
+
+A 384²×96 chip on four imitation machines of one core at 1 Gbit/s, on cores that other work disturbed. One run each:
+
+| | Seconds | On three sound machines | What happened |
+|---|---|---|---|
+| 100 Mbit/s from the start | 34.2 | 34.6 | Left out before the set-up |
+| The same from the second iteration | 39.1 | 27.7 | Dropped after four iterations, and the set-up was done again |
+| 5% of packets lost, both ways | 27.0 | 27.7 | Named, and kept |
+
+The first row is from `benchmarks.state.failures`, whose job fetches its scan from the command. Before the change, its 256²×64 job took 29.6 s against 12.6. The second row misses the aim of 1.3 times.
+Nodes that share a machine are not tested before the set-up, and only one link is found at a time.

@@ -34,6 +34,11 @@ _TCP_INFO = struct.Struct("=BxBB20xI28xI")
 """The state, retries, probes, unacknowledged segments, and milliseconds since the last answer."""
 _TCP_TIMES = struct.Struct("=168xQQ")
 """Microseconds with data to deliver, and those of them in which the peer's reader was behind."""
+_TCP_BYTES = struct.Struct("=200xQQ")
+"""Those sent, and those of them that were sent again."""
+_TCP_RTO_MIN_US, _LEAST_RETRY_MICROSECONDS = 45, 50_000
+"""The whole team waits for a message's lost last packet, by default for 200 ms. This is just over
+the time for which an acknowledgement may be delayed."""
 _ESTABLISHED = 1
 _WRITABLE = select.EPOLLOUT | select.EPOLLRDHUP
 _SENT: Future[None] = Future()
@@ -142,6 +147,8 @@ class Outbox:
         self._unanswered_since: float | None = None
 
     def connect(self, sock: socket.socket, seal: Seal) -> None:
+        with suppress(OSError):  # before Linux 6.15
+            sock.setsockopt(socket.IPPROTO_TCP, _TCP_RTO_MIN_US, _LEAST_RETRY_MICROSECONDS)
         with self._lock:
             for views, _ in self._queue:
                 head = bytes(views[0])
@@ -206,6 +213,10 @@ class Outbox:
         """For how long so far the network has been carrying its bytes, by the kernel's count."""
         busy, unread = _tcp_info(self._socket, _TCP_TIMES) if self._socket else (0, 0)
         return (busy - unread) / 1e6
+
+    def bytes_and_repeats(self) -> tuple[int, ...]:
+        """What the kernel has sent so far, and how much of that it had to send again."""
+        return _tcp_info(self._socket, _TCP_BYTES) if self._socket else (0, 0)
 
     def close(self, error: Callable[[], Exception]) -> None:
         """Call it before the poller's `close`, which takes the socket away."""

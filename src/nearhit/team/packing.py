@@ -32,11 +32,6 @@ def packed(
     return np.frombuffer(sizes + head.tobytes(), np.uint8), packing.squeeze(pieces)
 
 
-def head_of(packing: Packing | None, message: np.ndarray) -> np.ndarray:
-    """Bytes that begin with the message's head."""
-    return message[_SIZES.size :] if packing else message
-
-
 def unpacked(
     packing: Packing | None, message: np.ndarray, into: np.ndarray | None = None
 ) -> np.ndarray:

@@ -14,7 +14,6 @@ from itertools import accumulate
 import numpy as np
 
 from nearhit.spans import length, shifted
-from nearhit.team.lateness import Lateness, Round
 from nearhit.team.mesh import Mesh
 from nearhit.team.routes import (
     ANSWER,
@@ -22,7 +21,6 @@ from nearhit.team.routes import (
     Arrivals,
     Block,
     Itinerary,
-    Waits,
     blocks_in,
     in_turn,
     ranges_of,
@@ -36,7 +34,7 @@ _MESSAGE_BYTES = 128 << 10
 class RelayedRoute:
     """A `Route` through the mesh's `groups`. An owner's first layer is in *turn* 0, and so on."""
 
-    def __init__(self, mesh: Mesh, lateness: Lateness, trip: Itinerary) -> None:
+    def __init__(self, mesh: Mesh, trip: Itinerary) -> None:
         self._mesh, self._trip, self._own = mesh, trip, trip.layers.get(mesh.rank, [])
         self._owners_of: dict[int, list[int]] = {}
         """For each relay of this group."""
@@ -49,7 +47,6 @@ class RelayedRoute:
         """Of each owner's layers, among those that this node relays."""
         self._layer_count = sum(counts.values())
         rows = {rank: length(trip.sent.spans[rank]) for rank in mesh.groups.own if counts}
-        self._waits = Waits(lateness, Round(rows, len(counts)), Round(counts, len(rows)))
         self._rows_due, self._held_bytes = sum(rows.values()), 0
         self._held_rows: list[Block] = []
         self._held_answers: dict[int, dict[int, np.ndarray]] = {}  # by turn and owner
@@ -62,7 +59,6 @@ class RelayedRoute:
             layers = [i for owner in self._owners_of[relay] for i in self._trip.layers[owner]]
             if relay == mesh.rank:
                 copies = [(rows, _joined([block[i] for i in layers])) for rows, block in blocks]
-                self._waits.note_rows(relay, len(blocks), head)
                 arrivals = self._relay_rows(copies)
             else:
                 pieces = [block[i] for _, block in blocks for i in layers]
@@ -77,14 +73,7 @@ class RelayedRoute:
             self._trip.post_answers(mesh, relay, tag, result[self._rows_of(groups[relay])])
             for relay in in_turn(mesh, list(groups))
         ]
-        self._waits.note_answer(mesh.rank)
         return sent, self._relay_answer(mesh.rank, turn, _joined([result[self._rows_of(here)]])[0])
-
-    def note(self, peer: int, kind: str, number: int, head: np.ndarray) -> None:
-        if kind == ROWS_TO_RELAY:
-            self._waits.note_rows(peer, number, head)
-        elif kind == ANSWER_TO_RELAY:
-            self._waits.note_answer(peer)
 
     def take(self, peer: int, kind: str, number: int, message: np.ndarray) -> Arrivals:
         if kind == ROWS_TO_RELAY:

@@ -14,8 +14,6 @@ import numpy as np
 from numpy.typing import DTypeLike
 
 from nearhit.parallel import with_help
-from nearhit.spans import length
-from nearhit.team.lateness import Lateness, Round
 from nearhit.team.mesh import Mesh, Tag
 from nearhit.team.packing import NO_HEAD, Packing, packed
 
@@ -81,39 +79,16 @@ class Route(Protocol):
     def send_answer(self, layer: int, result: np.ndarray) -> tuple[list[Future[None]], Arrivals]:
         """The `result` of one of this node's layers must stay as it is."""
 
-    def note(self, peer: int, kind: str, number: int, head: np.ndarray) -> None:
-        """A peer's message has arrived."""
-
     def take(self, peer: int, kind: str, number: int, message: np.ndarray) -> Arrivals:
-        """Take it in, now or later."""
-
-
-class Waits:
-    """Tells `Lateness` of the rows and then of the answers that come straight from their makers."""
-
-    def __init__(self, lateness: Lateness, rows: Round, answers: Round) -> None:
-        self._lateness, self._rows, self._answers = lateness, rows, answers
-        lateness.open(rows if rows.awaited else answers)
-
-    def note_rows(self, rank: int, blocks: int, head: np.ndarray) -> None:
-        """So many blocks have come from that rank, in a message with this head."""
-        ends = struct.unpack_from(f"{2 * blocks}q", head.data)
-        if self._lateness.note(self._rows, rank, sum(ends[1::2]) - sum(ends[::2])):
-            self._lateness.open(self._answers)  # the owners now have their rows too
-
-    def note_answer(self, owner: int) -> None:
-        self._lateness.note(self._answers, owner, 1)
+        """Take in a peer's message."""
 
 
 class DirectRoute:
     """Every node sends to every owner, and every owner answers every node."""
 
-    def __init__(self, mesh: Mesh, lateness: Lateness, trip: Itinerary) -> None:
+    def __init__(self, mesh: Mesh, trip: Itinerary) -> None:
         self._mesh, self._trip, self._own = mesh, trip, trip.layers.get(mesh.rank, [])
         self._order = in_turn(mesh, mesh.peers)
-        rows = Round(dict(enumerate(map(length, trip.sent.spans))) if self._own else {})
-        answers = Round({owner: len(layers) for owner, layers in trip.layers.items()})
-        self._waits = Waits(lateness, rows, answers)
 
     def send_rows(self, blocks: Sequence[Block]) -> tuple[list[Future[None]], Arrivals]:
         mesh, trip = self._mesh, self._trip
@@ -128,7 +103,6 @@ class DirectRoute:
         with_help(post, trip.rows_packing and trip.packers, len(trip.layers) - bool(self._own))
         if not self._own:
             return sent, Arrivals()
-        self._waits.note_rows(mesh.rank, len(blocks), head)
         return sent, Arrivals([(rows, [block[i] for i in self._own]) for rows, block in blocks])
 
     def send_answer(self, layer: int, result: np.ndarray) -> tuple[list[Future[None]], Arrivals]:
@@ -136,14 +110,7 @@ class DirectRoute:
         sent = [
             self._trip.post_answers(mesh, peer, tag, result[spans[peer]]) for peer in self._order
         ]
-        self._waits.note_answer(mesh.rank)
         return sent, self.take(mesh.rank, ANSWER, layer, result[spans[mesh.rank]])
-
-    def note(self, peer: int, kind: str, number: int, head: np.ndarray) -> None:
-        if kind == ANSWER:
-            self._waits.note_answer(peer)
-        else:
-            self._waits.note_rows(peer, number, head)
 
     def take(self, peer: int, kind: str, number: int, message: np.ndarray) -> Arrivals:
         if kind == ANSWER:

@@ -16,7 +16,6 @@ from nearhit.state.arrays import Array, Dealt, Shares
 from nearhit.state.offload.pager import in_memory
 from nearhit.team.busy import Busy
 from nearhit.team.exchange import Allocate, Spread, Work, in_even_groups
-from nearhit.team.lateness import Lateness
 from nearhit.team.mesh import Mesh, Tag
 from nearhit.team.packing import Packing
 from nearhit.team.recycling import LEAST_RECYCLED, Recycler
@@ -38,7 +37,6 @@ class SocketExchange:
 
     def __init__(self, mesh: Mesh, pool: Executor, allocate: Allocate) -> None:
         self._mesh, self._pool, self._allocate = mesh, pool, allocate
-        self.lateness = Lateness(mesh.size)
         self.threads, self.spare = 1, 0
         """An owner's threads, and its bytes for more lanes. Set them alike on every node."""
         self.shares: Shares | None = None
@@ -95,7 +93,7 @@ class SocketExchange:
         """Collective, but it doesn't wait. The caller sends the trip's rows."""
         work = partial(self.busy.during, work)
         trip = Trip(
-            self._mesh, self._pool, self.lateness, owners, source, work, target, answers, paced,
+            self._mesh, self._pool, owners, source, work, target, answers, paced,
             self._packings, empty, self.is_roomy,
         )  # fmt: skip
         with self._lock:

@@ -1,8 +1,9 @@
-"""For how long each node's link has kept messages on their way.
+"""For how long each node's link has kept messages on their way, and how much of them it has lost.
 
 See journal/decisions/iteration/slow-machines.md.
 
-Relays pass a slow link's lateness on to other nodes. But only its own connections are slow.
+A slow link makes other nodes late too, but only its own connections are slow. The kernel counts
+their time, so a worker that lacks a core doesn't pass for one.
 """
 
 from collections.abc import Mapping
@@ -16,16 +17,35 @@ class Transit:
     """One node's measurements, which are to be summed over the team."""
 
     def __init__(self, mesh: Mesh) -> None:
-        self._mesh, self._before = mesh, dict[int, float]()
+        self._mesh, self._before = mesh, dict[int, np.ndarray]()
         self.take()
 
     def take(self) -> np.ndarray:
-        """Each rank's seconds since the last call."""
-        mesh, boxes = self._mesh, self._mesh.bulk.outboxes
-        now = {p: boxes[p].seconds_in_transit() for p in mesh.groups.partners if p in boxes}
-        added = {peer: total - self._before.get(peer, 0.0) for peer, total in now.items()}
-        self._before = now
-        return share_out(added, mesh.rank, mesh.size)
+        """Since the last call: `[seconds or share of bytes lost, sending or receiving, node]`."""
+        mesh, seconds, lost = self._mesh, {}, {}
+        for peer in mesh.groups.partners:
+            if box := mesh.bulk.outboxes.get(peer):
+                now = np.array([box.seconds_in_transit(), *box.bytes_and_repeats()])
+                seconds[peer], sent, repeated = now - self._before.get(peer, 0)
+                self._before[peer], lost[peer] = now, repeated / max(sent, 1)
+        return np.array([share_out(each, mesh.rank, mesh.size) for each in (seconds, lost)])
+
+
+def time_links(mesh: Mesh, size: int) -> np.ndarray:
+    """Collective. Each node's seconds to swap `size` bytes with each of its two neighbours."""
+    tag, sides = ("link test", mesh.next_call(), 0), [(mesh.rank + n) % mesh.size for n in (-1, 1)]
+    boxes, seconds = [mesh.bulk.open_outbox(peer) for peer in sides], np.zeros((2, mesh.size))
+    before = [box.seconds_in_transit() for box in boxes]
+    mesh.barrier()
+    for peer in sides:
+        mesh.post(peer, tag, np.zeros(size, np.uint8))
+    for peer in sides:
+        mesh.receive(peer, tag)
+    mesh.barrier()
+    seconds[:, mesh.rank] = np.subtract([box.seconds_in_transit() for box in boxes], before)
+    down, up = mesh.allreduce(seconds)
+    sending, receiving = np.minimum(down, up), np.minimum(np.roll(down, -1), np.roll(up, 1))
+    return np.asarray(np.maximum(sending, receiving))
 
 
 def share_out(seconds: Mapping[int, float], rank: int, nodes: int) -> np.ndarray:
@@ -37,6 +57,6 @@ def share_out(seconds: Mapping[int, float], rank: int, nodes: int) -> np.ndarray
     shares = np.zeros((2, nodes))
     if seconds:
         each = np.array([*seconds.values()])
-        shares[0, rank] = own = np.median(each)
+        shares[0, rank] = own = np.sort(each)[(len(each) - 1) // 2]
         shares[1, list(seconds)] = (each - own).clip(0) / len(each)
     return shares

@@ -15,9 +15,8 @@ import numpy as np
 from nearhit.parallel import threads_of
 from nearhit.spans import length, shifted
 from nearhit.team.exchange import Work
-from nearhit.team.lateness import Lateness
 from nearhit.team.mesh import Mesh
-from nearhit.team.packing import Packing, head_of, unpacked
+from nearhit.team.packing import Packing, unpacked
 from nearhit.team.relayed_route import ROWS_TO_RELAY, RelayedRoute
 from nearhit.team.routes import ANSWER, ROWS, Arrivals, Block, DirectRoute, Itinerary, Layout, Route
 
@@ -42,7 +41,6 @@ class Trip:
         self,
         mesh: Mesh,
         pool: Executor,
-        lateness: Lateness,
         owners: np.ndarray,
         source: Layout,
         work: Work,
@@ -69,7 +67,7 @@ class Trip:
         self._awaited_rows, self._unworked = source.shape[0], len(self.own)
         relayed = mesh.groups.should_relay(max(source.nbytes, plan.answered.nbytes) // mesh.size)
         self._is_direct = not relayed
-        self._route: Route = (RelayedRoute if relayed else DirectRoute)(mesh, lateness, plan)
+        self._route: Route = (RelayedRoute if relayed else DirectRoute)(mesh, plan)
         self._changed = threading.Condition()
         self._error: BaseException | None = None
 
@@ -94,7 +92,6 @@ class Trip:
         """Takes in a peer's message. It doesn't block."""
         plan = self._plan
         packing = plan.rows_packing if kind in (ROWS, ROWS_TO_RELAY) else plan.answers_packing
-        self._route.note(peer, kind, number, head_of(packing, message))
 
         def keep() -> None:
             into = self._answers[number] if kind == ANSWER and self._is_direct else None

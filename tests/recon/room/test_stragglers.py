@@ -1,7 +1,5 @@
 """When a slow node is left behind."""
 
-import json
-from pathlib import Path
 from unittest.mock import MagicMock
 
 import numpy as np
@@ -14,7 +12,7 @@ from nearhit.recon.worker.pace import Pace
 NODES, USUAL, ITERATIONS = 16, 0.7, 80
 
 
-def first_dropped(delay_of, left_out=0, slow_cores=True, nodes=NODES):
+def first_dropped(delay_of, left_out=0, nodes=NODES):
     """The iteration and the straggler, where `delay_of(iteration)` gives a rank and its delay."""
     judge, random = Stragglers(left_out), np.random.default_rng(0)
     for iteration in range(ITERATIONS):
@@ -22,19 +20,18 @@ def first_dropped(delay_of, left_out=0, slow_cores=True, nodes=NODES):
         lateness, stepping = random.uniform(0, 0.1, nodes), np.full(nodes, 0.4)
         lateness[rank] += delay
         lateness[[n for n in (rank - 1, rank + 1) if 0 <= n < nodes]] += delay / 2
-        stepping[rank] += delay * slow_cores
+        stepping[rank] += delay
         seconds = USUAL + lateness.max()
         if found := judge.judge(seconds, lateness, stepping, ITERATIONS - iteration - 1):
             return iteration, found
     return None
 
 
-@pytest.mark.parametrize("slow_cores", [True, False])
 @pytest.mark.parametrize("rank", [0, 7, 15])
-def test_a_lasting_straggler_is_named_within_a_few_iterations(rank, slow_cores):
-    iteration, found = first_dropped(lambda n: (rank, 1.5 * (n >= 20)), slow_cores=slow_cores)
+def test_a_lasting_straggler_is_named_within_a_few_iterations(rank):
+    iteration, found = first_dropped(lambda n: (rank, 1.5 * (n >= 20)))
     assert 22 <= iteration <= 24
-    assert (found.rank, found.has_slow_link) == (rank, not slow_cores)
+    assert found.rank == rank
     assert found.delay == pytest.approx(1.5, abs=0.2)
 
 
@@ -65,6 +62,11 @@ def test_a_quick_job_drops_a_node_only_for_seconds_of_slowness(slow_for, is_drop
     assert bool(found) == is_dropped
 
 
+def total_of(steps):
+    """The iteration's sum, if the nodes took so long for their rows, and nothing else stood out."""
+    return np.r_[steps, np.zeros(7 * len(steps) + 1)]
+
+
 def dropped_together(slowness, nodes=64, start=0):
     """The names in the first regrouping. `slowness(iteration)` gives a factor for some ranks."""
     mesh, saving, random = MagicMock(), MagicMock(saved=[]), np.random.default_rng(0)
@@ -75,8 +77,7 @@ def dropped_together(slowness, nodes=64, start=0):
         steps = random.uniform(0.1, 0.14, nodes)
         for rank, factor in slowness(iteration).items():
             steps[rank] *= factor
-        lateness = (steps - np.median(steps)).clip(0)
-        pace.judge(np.r_[lateness, steps, steps], 2 * steps.max() + 0.05, ITERATIONS - iteration)
+        pace.judge(total_of(steps), 2 * steps.max() + 0.05, ITERATIONS - iteration)
         for call in saving.regroup.mock_calls:
             return {call.args[0], *call.args[4]}
     return set()
@@ -113,7 +114,7 @@ def test_one_of_two_nodes_is_never_dropped():
 
 
 def test_a_delay_that_streamed_planes_move_between_iterations_is_still_lasting():
-    iteration, found = first_dropped(lambda n: (5, 0.1 if n % 3 == 1 else 3), slow_cores=False)
+    iteration, found = first_dropped(lambda n: (5, 0.1 if n % 3 == 1 else 3))
     assert iteration <= 6
     assert found.rank == 5
 
@@ -122,22 +123,15 @@ def test_one_long_delay_does_not_make_a_slight_one_seem_worth_a_restart():
     assert first_dropped(lambda n: (3, 5 if n == 30 else 0.35)) is None
 
 
-def test_a_link_that_is_slow_from_the_start_is_not_taken_for_the_usual_pace():
-    judge, lateness, stepping = Stragglers(0), np.zeros(NODES), np.full(NODES, 0.4)
-    lateness[[5, 9]] = 9, 5  # the second waits for the first
-    *_, found = (judge.judge(10, lateness, stepping, ITERATIONS - n) for n in range(6))
-    assert (found.rank, found.has_slow_link, found.usual) == (5, True, 1)
-
-
 @pytest.mark.parametrize("shared", [False, True])
 def test_nobody_is_dropped_while_another_job_runs(shared):
     mesh, saving = MagicMock(), MagicMock()
     mesh.rank, mesh.names = 0, [f"node{n}" for n in range(NODES)]
     pace = Pace(mesh, MagicMock(), Team([], [], []), saving, lambda: shared)
-    figures = np.full((3, NODES), 0.4)
-    figures[0, 7] = 3
+    steps = np.full(NODES, 0.4)
+    steps[7] = 3
     for iteration in range(20):
-        pace.judge(figures.ravel(), 3.5, ITERATIONS - iteration)
+        pace.judge(total_of(steps), 3.5, ITERATIONS - iteration)
     assert {call.args[0] for call in saving.regroup.mock_calls} == (set() if shared else {"node7"})
 
 
@@ -155,28 +149,22 @@ def test_the_leaders_work_for_saves_is_not_held_against_it(saving_lately):
     mesh, saving = MagicMock(), MagicMock()
     mesh.rank, mesh.names = 0, [f"node{n}" for n in range(NODES)]
     saving.was_busy_within.return_value = saving_lately
-    pace, figures = (
-        Pace(mesh, MagicMock(), Team([], [], []), saving, bool),
-        np.full((3, NODES), 0.4),
-    )
-    figures[0, 0] = 3
+    pace, steps = Pace(mesh, MagicMock(), Team([], [], []), saving, bool), np.full(NODES, 0.4)
+    steps[0] = 3
     for iteration in range(20):
-        pace.judge(figures.ravel(), 3.5, ITERATIONS - iteration)
+        pace.judge(total_of(steps), 3.5, ITERATIONS - iteration)
     assert saving.regroup.called != saving_lately
 
 
-@pytest.mark.parametrize(("neighbour", "dropped"), [(3, set()), (9, {"node1"})])
-def test_waiting_for_a_saving_leader_is_not_held_against_its_neighbour(neighbour, dropped):
+@pytest.mark.parametrize(("neighbour", "dropped"), [(0.4, set()), (9, {"node1"})])
+def test_a_saving_leader_neither_costs_nor_excuses_its_neighbour(neighbour, dropped):
     mesh, saving = MagicMock(), MagicMock(saved=[])
     mesh.rank, mesh.names = 0, [f"node{n}" for n in range(NODES)]
     saving.was_busy_within.return_value = True
-    pace, figures = (
-        Pace(mesh, MagicMock(), Team([], [], []), saving, bool),
-        np.full((3, NODES), 0.4),
-    )
-    figures[0, :2] = 3, neighbour
+    pace, steps = Pace(mesh, MagicMock(), Team([], [], []), saving, bool), np.full(NODES, 0.4)
+    steps[:2] = 3, neighbour
     for iteration in range(20):
-        pace.judge(figures.ravel(), neighbour + 0.5, ITERATIONS - iteration)
+        pace.judge(total_of(steps), max(steps) + 0.5, ITERATIONS - iteration)
     assert {call.args[0] for call in saving.regroup.mock_calls} == dropped
 
 
@@ -184,51 +172,16 @@ def test_waiting_for_a_saving_leader_is_not_held_against_its_neighbour(neighbour
 def test_a_leader_is_judged_in_quiet_iterations_if_saves_never_pause(is_slow):
     mesh, saving = MagicMock(), MagicMock(saved=[])
     mesh.rank, mesh.names = 0, [f"node{n}" for n in range(NODES)]
-    pace, figures = (
-        Pace(mesh, MagicMock(), Team([], [], []), saving, bool),
-        np.full((3, NODES), 0.4),
-    )
+    pace, steps = Pace(mesh, MagicMock(), Team([], [], []), saving, bool), np.full(NODES, 0.4)
     quiet = []
     for iteration in range(60):
         quiet.append(getattr(pace, "wants_quiet", False))
         saving.was_busy_within.return_value = not quiet[-1]
-        figures[0, 0] = 3 if is_slow or not quiet[-1] else 0.4
-        pace.judge(figures.ravel(), figures[0, 0] + 0.5, 500 - iteration)
+        steps[0] = 3 if is_slow or not quiet[-1] else 0.4
+        pace.judge(total_of(steps), steps[0] + 0.5, 500 - iteration)
         saving.saved.append(iteration)
     assert saving.regroup.called == is_slow
     assert is_slow or sum(quiet) < len(quiet) / 2
-
-
-FULL_LINKS = json.loads(Path(__file__).with_name("full-links.json").read_text())
-"""Real jobs on shaped links: each iteration's seconds, lateness, steps, and whether a save ran."""
-
-
-@pytest.mark.parametrize("links", FULL_LINKS)
-def test_where_links_set_the_pace_only_a_slower_one_costs_its_node(links):
-    mesh, saving = MagicMock(), MagicMock(saved=[])
-    mesh.rank, mesh.names = 0, [f"node{n}" for n in range(NODES)]
-    pace = Pace(mesh, MagicMock(), Team([], [], []), saving, bool)
-    for iteration, (seconds, lateness, stepping, is_saving) in enumerate(FULL_LINKS[links]):
-        saving.was_busy_within.return_value = is_saving
-        pace.judge(np.r_[lateness, stepping, np.ones(len(stepping))], seconds, 2000 - iteration)
-    dropped = {call.args[0] for call in saving.regroup.mock_calls}
-    assert dropped == (set() if links.startswith("equal") else {links.split()[0]})
-
-
-RELAYED = json.loads(Path(__file__).with_name("relayed-slow-link.json").read_text())
-"""Real jobs on nine nodes in three groups, where one link fell to a sixtieth of the rate."""
-
-
-@pytest.mark.parametrize("links", RELAYED)
-def test_a_slow_link_is_found_through_relays(links):
-    mesh, saving = MagicMock(), MagicMock(saved=[])
-    mesh.rank, mesh.names = 0, [f"node{n}" for n in range(9)]
-    pace = Pace(mesh, MagicMock(), Team([], [], [], groups=3), saving, bool)
-    for seconds, figures, is_saving in RELAYED[links]:
-        saving.was_busy_within.return_value = is_saving
-        pace.judge(np.ravel(figures), seconds, 2000)
-    dropped = {call.args[0] for call in saving.regroup.mock_calls}
-    assert dropped == (set() if links == "equal" else {"node4"})
 
 
 @pytest.mark.parametrize(

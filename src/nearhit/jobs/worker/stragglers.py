@@ -1,4 +1,4 @@
-"""Deciding when to leave a slow node behind. It reads no clock.
+"""Deciding when to leave a node behind whose work is slow. It reads no clock.
 
 See journal/decisions/iteration/slow-machines.md.
 
@@ -31,13 +31,8 @@ _FAULTY = 0.47  # a half, less the error of measuring it
 causes less may only share its host with a busy neighbour."""
 _CLEARLY = 2.0
 """Dropping such a node must repay even if its spell is so many times shorter than is likely."""
-_SLOW_CORES = 1.5
-"""A node whose step takes this many times the median's is short of cores, not of a link."""
 _STANDS_OUT = ((_RECENT, 8.0), (15, 3.0))
-"""A slow node is, over so many iterations, so many times as late as the median of the others.
-
-Where equal links are full, every node is late, and which is latest changes every few iterations.
-"""
+"""A slow node is, over so many iterations, so many times as late as the median of the others."""
 _STEPS = 2.0
 """An iteration takes at least this many times as long as the median node's step."""
 _SLOW_TOGETHER, _MOST_TOGETHER = 2.0, 1 / 8
@@ -49,7 +44,6 @@ class Straggler(NamedTuple):
     rank: int
     delay: float
     """The seconds that it adds to an iteration."""
-    has_slow_link: bool
     usual: float
     """The seconds of an iteration without it."""
     others: tuple[int, ...] = ()
@@ -71,8 +65,8 @@ class Stragglers:
     ) -> Straggler | None:
         """Take in an iteration of these `seconds`, after which `left` are still to do.
 
-        For each node, `lateness` is how long after the others' its rows reached their owners, and
-        `stepping` is how long its own step took.
+        For each node, `lateness` is how much longer than the median's its rows and planes took, and
+        `stepping` is how long its rows took.
         """
         self._history.append((seconds, lateness, stepping))
         self._span += seconds
@@ -84,7 +78,7 @@ class Stragglers:
         if nodes < _LEAST_NODES or self._warm < _LEAST_RECENT:
             return None
         times, late, steps = map(np.array, zip(*self._history, strict=True))
-        return self._several(times, steps, left) or self._one(times, late, steps, left)
+        return self._several(times, steps, left) or self._one(times, late, left)
 
     def _several(self, times: np.ndarray, steps: np.ndarray, left: int) -> Straggler | None:
         """Slow nodes hide each other, since none is much later than the next. Their steps tell."""
@@ -101,11 +95,9 @@ class Stragglers:
         usual = now - (lasting := float(np.median(delays[-_RECENT:])))
         if not self._repays(times, delays, lasting, now, usual, left, slow):
             return None
-        return Straggler(slow[0], lasting, False, float(usual), tuple(slow[1:]))
+        return Straggler(slow[0], lasting, float(usual), tuple(slow[1:]))
 
-    def _one(
-        self, times: np.ndarray, late: np.ndarray, steps: np.ndarray, left: int
-    ) -> Straggler | None:
+    def _one(self, times: np.ndarray, late: np.ndarray, left: int) -> Straggler | None:
         recent, nodes = slice(-min(self._warm, _RECENT), None), late.shape[1]
         last = int(np.median(late[recent], 0).argmax())
         if not _stands_out(late[-self._warm :], last):
@@ -115,13 +107,9 @@ class Stragglers:
         delays = late[:, last] - (others.max(1) if others.size else late.min(1))
         lasting, now = float(np.median(delays[recent])), np.median(times[recent])
         usual = min(max(now - lasting, 0.1 * now), np.median(times[-self._warm :]))
-        steps = np.median(steps[recent], 0)
-        has_slow_link = bool(steps[last] < _SLOW_CORES * np.median(steps))
-        if has_slow_link:  # it makes others late too, so all of its own lateness counts
-            usual = min(usual, max(now - np.median(late[recent, last]), _STEPS * np.median(steps)))
         if not self._repays(times, delays, lasting, now, usual, left, [last]):
             return None
-        return Straggler(last, lasting, has_slow_link, float(usual))
+        return Straggler(last, lasting, float(usual))
 
     def _repays(
         self, times: np.ndarray, delays: np.ndarray, lasting: float, now: float, usual: float,

@@ -65,7 +65,7 @@ from nearhit.recon.worker import device_errors, kept_parts
 from nearhit.recon.worker.examination import Examination
 from nearhit.recon.worker.file_stalls import FileStalls
 from nearhit.recon.worker.finishing import Finishing
-from nearhit.recon.worker.pace import Pace
+from nearhit.recon.worker.pace import Pace, leave_out_a_slow_link
 from nearhit.recon.worker.previews import Previews
 from nearhit.recon.worker.sharing import Sharing, first_growth
 from nearhit.state.disks.store import PackStore
@@ -97,6 +97,7 @@ class Epoch(BaseEpoch):
         self._findings = Findings(cluster.registry, record.run)
         self._examination = Examination(cluster, job, spec, self._findings, team.members, mesh)
         self._previews = Previews(cluster.registry, self._progress, mesh)
+        self._pace: Pace | None = None
         self._stalls = FileStalls(spec, team.members, mesh, self._fail)
 
     def _run(self) -> None:
@@ -109,6 +110,7 @@ class Epoch(BaseEpoch):
             self._cluster, self._mesh, self._record, self._team
         ):
             return self._mesh.barrier()
+        leave_out_a_slow_link(self._mesh, self._team, self._spec.problem, self._is_shared)
         warm_up(self._orders.settings.device, self._mesh, self._hosts)
         self._examine()
         self._work(time.perf_counter() - began)
@@ -300,7 +302,8 @@ class Epoch(BaseEpoch):
         self._previews.look()
 
     def _notice(self) -> str:
-        return self._stalls.notice
+        pace = self._pace if self._progress.state == "solving" else None
+        return self._stalls.notice or (pace.notice if pace else "")
 
     def _save(self, iteration: int, order: Order, notes: bytes, pool: Executor) -> None:
         """One save runs at a time, so the frames are of no use once a second begins."""
@@ -386,6 +389,7 @@ class Epoch(BaseEpoch):
             self._mesh, engine, self._backend, self._room, self._saver, self._previews
         )
         pace = Pace(self._mesh, self._backend, self._team, self._saving, self._is_shared, sharing)
+        self._pace = pace
         if not self._iterate(engine, self._backend.local.pool, pace):
             return False
         engine.stop()

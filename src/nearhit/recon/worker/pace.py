@@ -1,18 +1,24 @@
 """Measuring who holds each iteration up, to give it less work or else to go on without it."""
 
+import logging
 from collections.abc import Callable
 
 import numpy as np
 
 from nearhit.backends.host.backend import HostBackend
+from nearhit.engine.balance import Work
+from nearhit.engine.problem import Problem
 from nearhit.jobs.team import Team
 from nearhit.jobs.worker import epoch
 from nearhit.jobs.worker.saving import Saving
+from nearhit.jobs.worker.slow_links import SlowLinks, slow_at_the_start
 from nearhit.jobs.worker.stragglers import Stragglers
 from nearhit.recon.worker.sharing import Sharing
 from nearhit.team.mesh import Mesh
 from nearhit.team.socket_exchange import SocketExchange
 from nearhit.team.transit import Transit
+
+log = logging.getLogger(__name__)
 
 _STEP = ("descend", "tv", "forward")
 """The phases in which a node waits for no other."""
@@ -20,6 +26,26 @@ _PAUSE = 3
 """So many iterations between two saves are enough to judge the leader."""
 _UNBROKEN = 3
 """After so many saves without such a pause, none is expected."""
+_VOXEL_BYTES = 2
+"""About what a node sends in an iteration, with the set-up and the saves spread over those."""
+
+
+def leave_out_a_slow_link(
+    mesh: Mesh, team: Team, problem: Problem, is_shared: Callable[[], bool]
+) -> None:
+    """Collective. End the epoch before its set-up, if one machine's link would hold all up."""
+    if len({member.host for member in team.members}) < mesh.size:
+        return  # a machine's nodes share its link, and reach their neighbours without it
+    g = problem.geometry
+    traffic = _VOXEL_BYTES * problem.iterations * g.n**2 * g.nz / mesh.size
+    if not (found := slow_at_the_start(mesh, traffic)):
+        return
+    node = team.members[found[0]]
+    if mesh.share(not (mesh.rank or node.life in team.left_out or is_shared()), bool):
+        rate = f"{8e-6 * found[1]:.0f} Mbit/s"
+        reason = f"node {node.name} was left behind: its link carried only {rate}"
+        mesh.end(reason, node.name, leave_out=True)
+        mesh.check()
 
 
 class Pace(epoch.Pace):
@@ -41,9 +67,9 @@ class Pace(epoch.Pace):
         self._is_shared, self._left_out = is_shared, len(team.left_out)
         self._mesh, self._backend, self._saving = mesh, backend, saving
         self._is_apart = len({member.host for member in team.members}) > 1
-        self._transit = Transit(mesh) if team.groups > 1 else None
+        self._transit = Transit(mesh)
         self._forget()
-        self.wants_quiet = False
+        self.wants_quiet, self.notice = False, ""
         self._without_saves, self._saves_at_pause = 0, len(saving.saved)
         self._stepping, self._sent = self._seconds_stepping(), mesh.bytes_sent
 
@@ -52,60 +78,67 @@ class Pace(epoch.Pace):
         mesh, exchange = self._mesh, self._backend.planes.exchange
         if not (self._is_apart and isinstance(exchange, SocketExchange)):
             return np.zeros(0)
-        figures = np.zeros((3, mesh.size))
-        figures[0] = exchange.lateness.take() / mesh.size
-        now = self._seconds_stepping(), mesh.bytes_sent
-        figures[1:, mesh.rank] = now[0] - self._stepping, now[1] - self._sent
+        own, now = np.zeros((4, mesh.size)), (self._seconds_stepping(), mesh.bytes_sent)
+        own[:, mesh.rank] = now[0] - self._stepping, *exchange.busy.take(), now[1] - self._sent
         self._stepping, self._sent = now
-        transit = self._transit.take().ravel() if self._transit else ()
-        work = self._sharing.measure(exchange) if self._sharing else ()
-        return np.concatenate([figures.ravel(), transit, work])
+        wants_move = bool(self._sharing and self._sharing.is_wanted)
+        return np.concatenate([own.ravel(), self._transit.take().ravel(), [wants_move]])
 
     def judge(self, total: np.ndarray, seconds: float, left: int) -> None:
         if not len(total):
             return
-        kinds, sharing = 5 if self._transit else 3, self._sharing
-        own, rest = np.split(total, [kinds * len(self._mesh.names)])
-        figures = own.reshape(kinds, -1)
-        if sharing and sharing.judge(rest, figures[1], seconds, left):
+        own, links = total[:-1].reshape(2, 4, -1)
+        work, worse_way = Work(*own[:3]), links.reshape(2, 2, -1).max(1)
+        if self._sharing and self._sharing.judge(bool(total[-1]), work, seconds, left):
             self._forget()
+            self._transit.take()
             self._sent = self._mesh.bytes_sent
         elif not self._mesh.rank:
-            self._look_for_stragglers(figures, seconds, left)
+            self._judge_work(work, seconds, left)
+            self._judge_links(work, worse_way, own[3], seconds, left)
 
     def _forget(self) -> None:
-        self._stragglers, self._unexcused, self._slow_links = (
-            Stragglers(self._left_out) for _ in range(3)
-        )
+        self._stragglers, self._unexcused = Stragglers(self._left_out), Stragglers(self._left_out)
+        self._slow_links = SlowLinks()
 
-    def _look_for_stragglers(self, figures: np.ndarray, seconds: float, left: int) -> None:
-        mesh, sharing, (lateness, stepping, sent, *transit) = self._mesh, self._sharing, figures
-        is_saving = self._saving.was_busy_within(seconds)
-        suspect = self._unexcused.judge(seconds, lateness, stepping, left)
-        self._consider_quiet(bool(suspect and suspect.rank <= 1), is_saving)
+    def _judge_work(self, work: Work, seconds: float, left: int) -> None:
+        own = work.stepping + work.convolving
+        lateness, is_saving = (own - np.median(own)).clip(0), self._saving.was_busy_within(seconds)
+        suspect = self._unexcused.judge(seconds, lateness, work.stepping, left)
+        self._consider_quiet(bool(suspect and suspect.rank == 0), is_saving)
         if is_saving:  # a save loads the leader most, whoever that is
-            excused = max(lateness[0] - (usual := np.median(lateness)), 0)
-            # Its neighbour waits for its halos, and must not take the blame instead.
-            lateness = np.r_[
-                usual, max(lateness[1] - excused, min(lateness[1], usual)), lateness[2:]
-            ]
-        found = self._stragglers.judge(seconds, lateness, stepping, left)
-        if transit:
-            slower_way = np.minimum(np.max(transit, 0), seconds)
-            found = self._slow_links.judge(seconds, slower_way, stepping, left) or found
-        if found and not found.has_slow_link and sharing and sharing.would_relieve(found.rank):
+            lateness = np.r_[0, lateness[1:]]
+        found = self._stragglers.judge(seconds, lateness, work.stepping, left)
+        if not found or (self._sharing and self._sharing.would_relieve(found.rank)):
             return
-        if found and self._is_shared():
-            self._forget()
-        elif found:
-            name, cause = mesh.names[found.rank], "link" if found.has_slow_link else "work"
-            delay = f"{found.delay:.1f} s"
-            reason = f"node {name} was left behind: its {cause} delayed each iteration by {delay}"
-            if others := tuple(mesh.names[rank] for rank in found.others):
-                reason = f"nodes {', '.join([name, *others])} were left behind: "
-                reason += f"their work delayed each iteration by {delay}"
-            rate = sent[found.rank] / seconds if found.has_slow_link else np.inf
-            self._saving.regroup(name, reason, rate, found.usual, others)
+        if self._is_shared():
+            return self._forget()
+        name, *others = (self._mesh.names[rank] for rank in (found.rank, *found.others))
+        who = f"node {name} was left behind: its"
+        if others:
+            who = f"nodes {', '.join([name, *others])} were left behind: their"
+        reason = f"{who} work delayed each iteration by {found.delay:.1f} s"
+        self._saving.regroup(name, reason, np.inf, found.usual, tuple(others))
+
+    def _judge_links(
+        self, work: Work, links: np.ndarray, sent: np.ndarray, seconds: float, left: int
+    ) -> None:
+        working = work.stepping.max() + work.convolving.max()
+        if not (found := self._slow_links.judge(seconds, working, links[0], links[1], left)):
+            self.notice = ""
+            return
+        name = self._mesh.names[found.rank]
+        fault = "loses packets" if found.lost else "is far slower than the others"
+        if (notice := f"the link of node {name} {fault}") != self.notice:
+            log.warning("%s", notice)
+        self.notice = notice
+        if found.should_go and self._is_shared():
+            self._slow_links = SlowLinks()
+        elif found.should_go:
+            loss = f"lost {found.lost:.0%} of its bytes, and " * bool(found.lost)
+            delay = f"delayed each iteration by {found.delay:.2g} s"
+            reason = f"node {name} was left behind: its link {loss}{delay}"
+            self._saving.regroup(name, reason, max(sent[found.rank], 1) / seconds, found.usual)
 
     def _consider_quiet(self, leader_is_late: bool, is_saving: bool) -> None:
         """If saves never pause, only iterations that wait for them can show a slow leader."""

@@ -19,7 +19,6 @@ from nearhit.state.arrays import Saves
 from nearhit.state.saves.saver import Saver
 from nearhit.team.mesh import Mesh
 from nearhit.team.moving import link_rates
-from nearhit.team.socket_exchange import SocketExchange
 
 log = logging.getLogger(__name__)
 
@@ -48,20 +47,17 @@ class Sharing:
         self._room, self._saver, self._previews = room, saver, previews
         may_move = room.growth > 1 and backend.steps_on_host and not mesh.rank
         self._balance = Balance(backend.local.partition, room.growth) if may_move else None
-        self._is_wanted = self._is_agreed = False
+        self.is_wanted = self._is_agreed = False
 
-    def measure(self, exchange: SocketExchange) -> np.ndarray:
-        """This node's share of the iteration's sum."""
-        figures = np.zeros((2, self._mesh.size))
-        figures[:, self._mesh.rank] = exchange.busy.take()
-        return np.append(figures, self._is_wanted)
+    def judge(self, was_wanted: bool, work: Work, seconds: float, left: int) -> bool:
+        """Collective. Take in an iteration whose sum said that a move `was_wanted`, or didn't.
 
-    def judge(self, total: np.ndarray, stepping: np.ndarray, seconds: float, left: int) -> bool:
-        """Collective. Take in that sum, and each node's seconds `stepping`. True after a move."""
-        self._is_agreed |= bool(total[-1])
+        True after a move.
+        """
+        self._is_agreed |= was_wanted
         if self._balance:
-            self._balance.note(seconds, Work(stepping, *total[:-1].reshape(2, -1)))
-            self._is_wanted = not self._is_agreed and self._balance.is_due(left)
+            self._balance.note(seconds, work)
+            self.is_wanted = not self._is_agreed and self._balance.is_due(left)
         if not (left > 0 and self._is_agreed and self._engine.wind_down()):
             return False
         self._is_agreed = False
