@@ -9,17 +9,18 @@ import random
 import shutil
 import subprocess
 import sys
+import threading
 import time
 from contextlib import ExitStack, contextmanager, suppress
 from pathlib import Path
 
 import psutil
 
-from nearhit.cluster.agent.workers import NICENESS
 from tests.cluster.network import Network
 from tests.cluster.network import machines as built
 
 _MTU = 60000  # so that the cores that stand in for network cards have little to do
+_STOLEN_SECONDS = 0.004  # at a time
 _DELAY_LINE = str(Path(__file__).with_name("delay_line.py"))
 
 
@@ -34,7 +35,7 @@ def add_arguments(parser):
         help="also cap each pair of machines, at random from this share of the rate up",
     )
     group.add_argument("--slow-nodes", type=int, default=0, help="with half of the cores")
-    group.add_argument("--busy-nodes", type=int, default=0, help="others take half of each core")
+    group.add_argument("--busy-nodes", type=int, default=0, help="at half speed")
     group.add_argument("--slow-link-mbit", type=float, help="the slow links' rate instead")
     group.add_argument("--loss-percent", type=float, default=0, help="of the last link's packets")
     group.add_argument(
@@ -135,13 +136,24 @@ class Machines(Network):
                 self.run(machine, f"nft 'add rule ip cut in ip saddr 10.0.0.{self._count} {lost}'")
 
     def keep_busy(self):
-        """The second machine and those after it."""
-        for machine in range(1, 1 + self._arguments.busy_nodes):
-            for core in self.cores(machine):
-                loop = ["nice", "-n", str(NICENESS), "sh", "-c", "while :; do :; done"]
-                hog = subprocess.Popen(["taskset", "-c", str(core), *loop])
-                self._stack.enter_context(hog)
-                self._stack.callback(hog.kill)
+        """The workers of the second machine and those after it stand still for half of the time."""
+        busy = range(1, 1 + self._arguments.busy_nodes)
+        nodes, ended = [psutil.Process(self._nodes[n][0].pid) for n in busy], threading.Event()
+
+        def steal():
+            while nodes and not ended.is_set():
+                with suppress(psutil.NoSuchProcess):
+                    family = [each for node in nodes for each in node.children(recursive=True)]
+                    workers = [each for each in family if each.name() == "nearhit-worker"]
+                    for act in [psutil.Process.suspend, psutil.Process.resume] * 200:
+                        for worker in workers:
+                            with suppress(psutil.NoSuchProcess):
+                                act(worker)
+                        time.sleep(_STOLEN_SECONDS)
+
+        (thief := threading.Thread(target=steal)).start()
+        self._stack.callback(thief.join)
+        self._stack.callback(ended.set)
 
     def pair_share(self, one, other):
         """Of the rate. Its logarithm is uniform, and it is the same in every run."""

@@ -37,7 +37,8 @@ def replay(slowness, rate=3e8, rest=0.3, growth=1.3, slices=512, cores=()):
     def iterate(slow, partition):
         rows, planes = (c / c.mean() for c in (partition.row_counts, partition.plane_counts))
         work = PHASE_SECONDS * slow * rows, PHASE_SECONDS * slow * planes
-        return sum(map(max, work)) + rest * rows.max(), Work(*work, partition.plane_counts)
+        seconds = sum(map(max, work)) + rest * rows.max()
+        return seconds, Work(*work, partition.plane_counts, 2 * rest * rows)
 
     total, moves, due = 0.0, [], None
     for iteration, slow in enumerate(slowness, 1):

@@ -19,7 +19,7 @@
 | [one-path](one-path.md) | Two routes over one table, one codec and one exchange | 0.2.0 | stands |
 | [seams](seams.md) | TV works out the seams between its tiles first, in place of copying their rims; the passes are at three quarters of the memory's roofline | 0.6.0 | stands |
 | [shares-by-speed](shares-by-speed.md) | Rows and planes follow the nodes' cores at first, and then their measured speed, by moves between two iterations | 0.6.0 | stands |
-| [slow-machines](slow-machines.md) | Drop a lasting straggler, and don't move its rows | 0.1.0 | Replaced: For nodes whose work is slow, by [shares-by-speed](shares-by-speed.md) |
+| [slow-machines](slow-machines.md) | Drop a lasting straggler, and don't move its rows | 0.1.0 | Replaced: For nodes whose work is slow, by [shares-by-speed](shares-by-speed.md); its lateness, by the last section |
 | [small-state](small-state.md) | A cached solve keeps 7 bytes a voxel | 0.2.0 | Replaced: Its guard, by [one-rule](../reuse/one-rule.md) |
 | [squared-counts](squared-counts.md) | A narrow volume holds square roots, and held inputs lie on a grid; that halves the narrow state's error, so regular chips stay narrow | 0.4.0 | stands |
 | [the-convolution](the-convolution.md) | Rows first, a block's tiles together, and a work array of 16 bits for changes; what limits a convolution on Zen 3 | 0.6.0 | stands |

@@ -20,8 +20,8 @@ _HORIZON = 40
 """The most iterations for which shares are expected to stay good."""
 _TRUST = (1.0, 0.5, 0.0)
 """Powers of the speeds. Where links set the pace, the shares had better stay closer to even."""
-_GROWING_REST = 0.5
-"""Of an iteration's time outside the work: the part that grows with the largest share's bytes."""
+_GROWING_WAIT = 0.5
+"""Of the time spent waiting for links: the part that grows with the largest share's bytes."""
 _NEIGHBOURHOODS = (0, 8, 4)
 """Ranks among which rows move, with 0 for all. Across a large team, nearly every row would."""
 _LEAST_GAIN = 0.05  # of an iteration
@@ -41,6 +41,8 @@ class Work(NamedTuple):
     """Its seconds on planes."""
     planes: np.ndarray
     """How many those were."""
+    transit: np.ndarray
+    """The seconds for which its link carried messages."""
 
 
 class Freight(NamedTuple):
@@ -58,18 +60,18 @@ class _Counts(NamedTuple):
 
 
 class _Iteration(NamedTuple):
-    """A model of an iteration's time: the last node's rows, the last one's planes, the rest."""
+    """A model of an iteration's time: the last node's rows, the last one's planes, the links."""
 
     slowness: np.ndarray
     row_seconds: float
     plane_seconds: float
-    rest: float
+    links: float
     """If the largest share were one row."""
 
     def seconds(self, counts: _Counts, held: _Counts) -> float:
         rows, planes = ((self.slowness * each).max() for each in counts)
-        largest = _GROWING_REST * counts.rows.max() + (1 - _GROWING_REST) * held.rows.max()
-        return float(rows * self.row_seconds + planes * self.plane_seconds + largest * self.rest)
+        largest = _GROWING_WAIT * counts.rows.max() + (1 - _GROWING_WAIT) * held.rows.max()
+        return float(rows * self.row_seconds + planes * self.plane_seconds + largest * self.links)
 
 
 class Balance:
@@ -93,7 +95,10 @@ class Balance:
         usual = row_seconds * held.rows + each * work.planes
         slowness = ((work.stepping + work.convolving) / usual).clip(1e-3)
         now = _Iteration(slowness, row_seconds, each * work.planes.sum() / held.planes.sum(), 0.0)
-        now = now._replace(rest=max(seconds - now.seconds(held, held), 0) / held.rows.max())
+        rest = max(seconds - now.seconds(held, held), 0)
+        on_links = min(rest, float(np.median(work.transit)))
+        handling = (rest - on_links) / (slowness * held.rows).max()  # of messages, by the cores
+        now = now._replace(row_seconds=row_seconds + handling, links=on_links / held.rows.max())
         if self._history:
             self._gains.append(1 - now.seconds(self._candidate, held) / now.seconds(held, held))
         self._history.append(now)

@@ -88,14 +88,15 @@ class Pace(epoch.Pace):
         if not len(total):
             return
         own, links = total[:-1].reshape(2, 4, -1)
-        work, worse_way = Work(*own[:3]), links.reshape(2, 2, -1).max(1)
+        transit, lost = links.reshape(2, 2, -1).max(1)
+        work = Work(own[0], own[1], own[2], transit)
         if self._sharing and self._sharing.judge(bool(total[-1]), work, seconds, left):
             self._forget()
             self._transit.take()
             self._sent = self._mesh.bytes_sent
         elif not self._mesh.rank:
             self._judge_work(work, seconds, left)
-            self._judge_links(work, worse_way, own[3], seconds, left)
+            self._judge_links(work, lost, own[3], seconds, left)
 
     def _forget(self) -> None:
         self._stragglers, self._unexcused = Stragglers(self._left_out), Stragglers(self._left_out)
@@ -121,10 +122,10 @@ class Pace(epoch.Pace):
         self._saving.regroup(name, reason, np.inf, found.usual, tuple(others))
 
     def _judge_links(
-        self, work: Work, links: np.ndarray, sent: np.ndarray, seconds: float, left: int
+        self, work: Work, lost: np.ndarray, sent: np.ndarray, seconds: float, left: int
     ) -> None:
         working = work.stepping.max() + work.convolving.max()
-        if not (found := self._slow_links.judge(seconds, working, links[0], links[1], left)):
+        if not (found := self._slow_links.judge(seconds, working, work.transit, lost, left)):
             self.notice = ""
             return
         name = self._mesh.names[found.rank]
