@@ -29,7 +29,7 @@ the `release` that first held the entry and, if something has taken its place, `
 | Topic | Entries |
 | --- | --- |
 | [The solver](decisions/solver/README.md) | 17 |
-| [When a result may be reused](decisions/reuse/README.md) | 13 |
+| [When a result may be reused](decisions/reuse/README.md) | 14 |
 | [An iteration of `recon`](decisions/iteration/README.md) | 23 |
 | [State larger than memory](decisions/offloading/README.md) | 9 |
 | [The start and the end of a job](decisions/job/README.md) | 20 |
@@ -65,7 +65,6 @@ the `release` that first held the entry and, if something has taken its place, `
 | Entry | Summary |
 | --- | --- |
 | [faint-features-that-no-detector-finds](bugs/reuse/faint-features-that-no-detector-finds.md) | Reuse changed faint features in plain and light parts by 20 to 90%, and a plain region by 2.7%, so the limit is now low for every scan |
-| [slight-tilts-moved-faint-features](bugs/reuse/slight-tilts-moved-faint-features.md) | At tilts of 5 to 9°, or without TV, hits changed features of 300 millionths by up to 29% |
 | [small-jobs-paid-for-the-cache](bugs/reuse/small-jobs-paid-for-the-cache.md) | Small or very noisy jobs took up to 1.14 times as long as with `--no-cache` |
 | [planes-hid-a-light-slice](bugs/own-solver/planes-hid-a-light-slice.md) | No plane of a transform shows a light slice, which ended up to 40% off; searching for it failed, and the user now declares the detail; open only for one under the solver's own rounding |
 | [a-pin-at-the-scans-end-cost-views](bugs/screening/a-pin-at-the-scans-end-cost-views.md) | Screening left out sound views in which a dense pin was at the frame's side, and filled a level foil as a gap |

@@ -13,7 +13,7 @@ from nearhit.cache.turns.ledger import KeyLedger
 from nearhit.cache.turns.planner import Planner
 from nearhit.lamino.solver.momentum import momentum
 
-PLANES, SIZE, ITERATIONS = 48, 256, 60
+PLANES, SIZE, ITERATIONS = 48, 256, 76
 RNG = np.random.default_rng(0)
 START, DIRECTION, WOBBLE = RNG.standard_normal((3, PLANES, SIZE))
 SPEEDS = np.geomspace(0.005, 0.0002, PLANES)[:, None]
@@ -27,9 +27,9 @@ def steady(iteration):
 
 
 def ringing(planes, size):
-    """From iteration 31 on, as no earlier key foretells."""
+    """From iteration 47 on, as no earlier key foretells."""
     rings = np.isin(range(PLANES), planes)[:, None]
-    return lambda i: steady(i) + (i > 30) * size * (-1) ** i * rings * WOBBLE
+    return lambda i: steady(i) + (i > 46) * size * (-1) ** i * rings * WOBBLE
 
 
 class Round(NamedTuple):
@@ -48,13 +48,13 @@ def planned(
     meddle=None,
     rounds=True,
     links=True,
-    awaits=False,
+    detail=1.0,
 ):
     """The rounds by their iteration, and one node's audits."""
     allowance = Allowance(faintest * SIZE**0.5, damping) if rounds else None
-    planners = [
-        Planner(Gate(MAY_REST), tolerance, momentum, 1.0, allowance, links, awaits) for _ in "ab"
-    ]
+    gate = Gate(MAY_REST)
+    gate.detail = detail * 0.2 * SIZE**0.5
+    planners = [Planner(gate, tolerance, momentum, 1.0, allowance, links) for _ in "ab"]
     ledger, answers, found, last = KeyLedger((PLANES, SIZE)), np.zeros((2, PLANES)), {}, 0
     for iteration in range(1, ITERATIONS):
         x, planned_early = inputs(iteration).astype(np.float32), planners[0].early
@@ -97,10 +97,8 @@ def test_even_and_odd_planes_take_turns_and_a_hit_follows_only_a_lead(early, rou
 def test_planes_that_are_not_rounded_go_past_their_entries_until_they_can_lead():
     found, _ = planned(steady, 0.1, False, rounds=False)
     turns = [each.plans[0].turn is not None for each in found.values()]
-    assert turns == [iteration >= FIRST_LEAD - 1 for iteration in found]
+    assert turns == [iteration >= FIRST_LEAD - 3 for iteration in found]
     assert {each.plans[0].bits for each in found.values()} == {(WHOLE, WHOLE)}
-    rough, _ = planned(ringing(range(PLANES), 0.01), 0.1, False, rounds=False)
-    assert rough[31].plans[0].turn and not any(rough[i].plans[0].turn for i in range(32, 60))
 
 
 @both_routes
@@ -109,24 +107,23 @@ def test_no_plane_is_reused_outside_the_tolerance(tolerance, early):
     rounds, _ = planned(steady, tolerance, early)
     used = np.concatenate([each.apart[~each.missed] for each in rounds.values()])
     assert 0.3 * tolerance < used.max() <= tolerance
-    assert hits(rounds, 20).mean() > 0.15
+    assert hits(rounds, FIRST_LEAD).mean() > 0.15
     loose, _ = planned(steady, 1000, early)
     assert max(each.apart[~each.missed].max(initial=0) for each in loose.values()) > 0.002
 
 
 @both_routes
-@pytest.mark.parametrize("size", [1e-4, 0.01], ids=["over the median", "over the limit"])
-def test_planes_that_ring_miss_at_once_and_the_others_go_on(size, early):
-    rounds, _ = planned(ringing([20, 21], size), 0.1, early)
-    assert not hits(rounds, 32)[:, 20:22].any()
-    assert hits(rounds, 32)[:, 22:].mean() == 0.5
+def test_planes_that_ring_miss_at_once_with_all_stiffer_ones_and_the_softer_go_on(early):
+    rounds, _ = planned(ringing([20, 21], 0.03), 0.1, early)
+    assert not hits(rounds, 48)[:, :22].any()
+    assert hits(rounds, 48)[:, 22:].mean() == 0.5
     caught_up = np.concatenate([each.caught_up for each in rounds.values()])
-    assert (0 < len(caught_up) <= 2) == early and set(caught_up) <= {20, 21}
+    assert bool(len(caught_up)) == early and all(caught_up < 22)
 
 
 @both_routes
 def test_a_solve_that_rings_gets_no_hits(early):
-    assert not hits(planned(lambda i: steady(i % 2) + 0.001 * (i % 2), 0.1, early)[0]).any()
+    assert not hits(planned(lambda i: steady(i % 2) + 0.01 * (i % 2), 0.1, early)[0]).any()
 
 
 @both_routes
@@ -142,12 +139,12 @@ def test_nodes_whose_plans_differ_find_out_with_the_next_sum(early):
 
     def meddle(iteration, total):
         seen.append(iteration)
-        total[PLANES : 2 * PLANES] *= 1e6 if iteration == 30 else 1
+        total[PLANES : 2 * PLANES] *= 1e6 if iteration == 50 else 1
         return total
 
     with pytest.raises(Damaged, match="plans did not match"):
         planned(steady, 0.1, early, meddle=meddle)
-    assert seen[-1] == 31
+    assert seen[-1] == 51
 
 
 @both_routes
@@ -162,7 +159,7 @@ def test_an_undamped_solve_rounds_finely_and_often_starts_afresh(early):
     rounds, _ = planned(steady, 0.1, early, damping=0)
     assert min(min(plan.bits) for each in rounds.values() for plan in each.plans) >= 8
     fresh = [n for n, each in rounds.items() if any(plan.fresh for plan in each.plans)]
-    assert {later - earlier for earlier, later in pairwise(fresh)} == {16} and len(fresh) == 4
+    assert {later - earlier for earlier, later in pairwise(fresh)} == {16} and len(fresh) == 5
     assert all(rounds[n].missed.all() for n in fresh)
 
 
@@ -171,8 +168,9 @@ def test_only_planes_that_cross_links_are_rounded_part_by_part(links):
     assert (planned(steady, 0.1, False, links=links)[0][30].plans[0].errors is not None) == links
 
 
-@pytest.mark.parametrize("awaits", [False, True])
-def test_a_timed_solve_takes_no_turns_while_only_a_third_of_its_planes_could(awaits):
-    found, _ = planned(steady, 0.001, False, rounds=False, awaits=awaits)
-    assert hits(found).any() != awaits
-    assert hits(planned(steady, 0.1, False, rounds=False, awaits=awaits)[0]).any()
+@both_routes
+def test_a_finer_detail_leaves_only_the_softest_planes_to_rest_and_then_none(early):
+    resting = [hits(planned(steady, 0.1, early, detail=d)[0]).any(0) for d in (1, 0.02, 1e-3, 0)]
+    counts = [int(each.sum()) for each in resting]
+    assert counts[0] > counts[1] > counts[2] == counts[3] == 0
+    assert resting[1][-counts[1] :].all()

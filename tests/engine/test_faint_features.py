@@ -8,7 +8,10 @@ import pytest
 
 import nearhit
 from benchmarks.reuse.bead_plates import on_route, plate
+from benchmarks.reuse.one_node import one_node
 from benchmarks.reuse.trials import Case, Trial
+from nearhit.engine.density import high_density
+from nearhit.engine.error_limits import gate
 from nearhit.engine.payoff import ALWAYS_CACHE_VARIABLE
 from nearhit.scans.volumes.drift import CONTRAST_LIMIT, SAMPLE_DRIFT_LIMIT, measure_drift
 from tests.engine.team import on_team
@@ -29,9 +32,9 @@ THIN = {"slices": 24, "angles": 144, "seed": 2}
     ],
     ids=str,
 )
-def test_they_keep_their_contrast_with_room_to_spare_and_the_scan_has_hits(case):
+def test_they_keep_their_contrast_with_room_to_spare(case):
     for outcome in Trial(case).on_both_routes():
-        assert outcome.contrast < 0.07 and outcome.hits > 0.07, outcome
+        assert outcome.contrast < 0.07, outcome
 
 
 @pytest.mark.parametrize("iterations", [20, 40])
@@ -97,16 +100,15 @@ def test_they_keep_it_among_the_streaks_of_beads(case):
     trial = Trial(case)
     for route in "whole", "resumed":
         outcome = on_route(trial, route)
-        assert outcome.contrast < 0.07 and outcome.hits > 0.06, outcome
+        assert outcome.contrast < 0.07, outcome
 
 
 def test_no_spot_changes_enough_to_spoil_a_feature_that_streaks_cancel():
     """One of 300 millionths is then judged against a quarter of that."""
     outcome = on_route(Trial(plate("small", 2045)), "rounded")
-    assert outcome.local < CONTRAST_LIMIT * 300e-6 / 4 and outcome.hits > 0.1, outcome
+    assert outcome.local < CONTRAST_LIMIT * 300e-6 / 4, outcome
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="any hit moves some spot that far")
 def test_nor_does_any_in_a_deep_plate():
     for seed in 2007, 2004:
         assert on_route(Trial(plate("deep", seed)), "whole").local < CONTRAST_LIMIT * 300e-6 / 4
@@ -116,7 +118,15 @@ def test_nor_does_any_in_a_deep_plate():
 def test_no_plane_rests_under_weak_tv(tv, may_hit):
     """At 0.3, hits put features in a porous cube and in a light pocket 12 and 13% off."""
     trial = Trial(Case("tissue", 48, slices=24, tv=tv))
-    assert bool(trial.in_recon()[0].hits) == may_hit
+    assert gate(trial.problem(), trial.survey, tv).may_rest.any() == may_hit
+
+
+def test_the_high_density_is_the_volumes_99th_percentile_rounded_down():
+    trial = Trial(Case("chip", 96, slices=24))
+    with one_node(trial.problem(None), trial.survey, trial.data_term) as engine:
+        engine.run()
+        found = high_density(engine.backend, engine.team, trial.geometry)
+    assert 0.85 < found / np.quantile(trial.exact, 0.99) < 1.02
 
 
 def test_a_plain_crop_of_a_sample_with_dense_grains_keeps_the_limit_by_itself():

@@ -35,6 +35,9 @@ class PlainBackend:
         self.trial, self.timer = trial, PhaseTimer()
         self.lipschitz = trial.operator.planes.lipschitz
 
+    def sample(self, rows, heights):
+        return (self.passes.x[row, heights] for row in rows)
+
     def exact(self, solve, step):
         self.passes = Exact(self.trial, step)
         return self.passes

@@ -78,7 +78,7 @@ def test_they_save_most_writes_of_the_state(monkeypatch):
 
     written, give = [], RowPipeline.give
     monkeypatch.setattr(RowPipeline, "give", noting)
-    assert writes(2) < 0.45 * writes(0)
+    assert writes(2) < 0.5 * writes(0)
 
 
 @pytest.mark.parametrize("band_rows", [1, 5])

@@ -39,12 +39,11 @@ def steps(folder):
 def hit_early(set_attribute):
     """Far looser limits than users get, so that a brief solve takes the paths of hits too."""
     set_attribute(gate, "FIRST_LEAD", 5)
-    set_attribute(gate, "_ROUGHEST", 0.05)
-    set_attribute(gate, "_ROUGHEST_WITHOUT_OVERLAP", 0.03)
+    set_attribute(gate, "_SHARE_OF_DETAIL", 1000.0)
+    set_attribute(gate, "_LAST_WITHOUT_LEADS", 0)
     set_attribute(error_limits, "_STIFF_WAVES", 2.0)
     set_attribute(error_limits, "_LEAST_SHARE_TO_REST", 0.0)
     set_attribute(error_limits, "_WEAKEST_TV_TO_REST", 0.0)
-    set_attribute(error_limits, "_LAST_WITHOUT_HITS", 0)
     set_attribute(error_limits, "_DETAIL", 0.02)
     set_attribute(error_limits, "_USUAL_ITERATIONS", 1)
 

@@ -16,7 +16,7 @@
 | [markers-showed-too-late](markers-showed-too-late.md) | Beside many dense markers, `recon` changed unresolved features by 12%, and without a tilt by far more | 0.3.0 | Replaced: Its fix, by [one-rule](../../decisions/reuse/one-rule.md) |
 | [plain-blocks-in-air-get-no-hits](plain-blocks-in-air-get-no-hits.md) | Open. A bounded FISTA on plain blocks in air gets no hits, where it once got 40 to 53% | 0.5.0 | fixed |
 | [short-solves-move-features-under-the-noise](short-solves-move-features-under-the-noise.md) | Short cached solves moved features under the noise by up to 83%, so their default tolerance and their limits fall with the length | 0.4.0 | fixed |
-| [slight-tilts-moved-faint-features](slight-tilts-moved-faint-features.md) | At tilts of 5 to 9°, or without TV, hits changed features of 300 millionths by up to 29% | 0.5.0 | open |
+| [slight-tilts-moved-faint-features](slight-tilts-moved-faint-features.md) | At tilts of 5 to 9°, or without TV, hits changed features of 300 millionths by up to 29% | 0.5.0 | fixed |
 | [small-jobs-paid-for-the-cache](small-jobs-paid-for-the-cache.md) | Small or very noisy jobs took up to 1.14 times as long as with `--no-cache` | 0.3.0 | open |
 | [small-markers-in-a-narrow-state](small-markers-in-a-narrow-state.md) | Small, dense markers passed for an even sample, and a narrow state spoilt faint features in line with them | 0.4.0 | Replaced: Its limit of 20, in part, by [squared-counts](../../decisions/iteration/squared-counts.md) |
 | [streaks-hid-crowded-markers](streaks-hid-crowded-markers.md) | In a short solve, or without the floor at zero, crowded markers never counted as a dense part | 0.3.0 | Replaced: Its fix, by [one-rule](../../decisions/reuse/one-rule.md) |

@@ -1,6 +1,6 @@
 ---
 summary: At tilts of 5 to 9°, or without TV, hits changed features of 300 millionths by up to 29%
-status: open
+status: fixed
 release: 0.5.0
 ---
 
@@ -38,11 +38,11 @@ Grids of 128 pixels are solved exactly by default. Of 100 plates at 256, which u
 **The cure.** The cause was not the limit, but that a hit's error was never repaid. With [turns](../../decisions/reuse/turns.md), none of 562 fresh plates and cubes is over 10%, the worst is 6.3%, and they get 30% of hits.
 Slight tilts and weak TV now get no hits. `test_they_keep_it_among_the_streaks_of_beads` passes.
 
-**Still open: features that are placed to fail.** An independent tester, a model, solved each scan once, and put features of 300 millionths at the plain spots where the cache had changed most and the exact solve all but cancels them.
+**Features that are placed to fail.** An independent tester, a model, solved each scan once, and put features of 300 millionths at the plain spots where the cache had changed most and the exact solve all but cancels them.
 Six scans at the default weight then had changes of 10 to 25%, the worst 19 millionths, judged against a quarter of the true contrast. Its randomly placed features stayed under 3%, and its median local change was 3.9 against 0.5.0's 9.9.
 To rule that out, the local change would have to stay under 7.5 millionths everywhere. With only 6% of hits a cube's was 22, and its last bit gives 3 to 10.
 One scan with a weighting of 1, no floor and a tilt of 45° had a local change of 110, against 4 in 0.5.0.
 Two of its features that the exact solve does show, at 118 and 130 millionths, also changed by 12 and 11%.
 
 [Keeping hits to the middle of a solve](../../decisions/reuse/turns.md#hits-only-in-the-middle-of-a-solve) brought all of its scans under 8%, and that local change to 6, for half of the hits.
-One deep pocket that we then tried still reaches 14%, so `test_nor_does_any_in_a_deep_plate` is expected to fail.
+One deep pocket that we then tried still reached 14%. The turns were unstable there, and [a budget](../../decisions/reuse/a-budget-for-hits.md) now holds them. `test_nor_does_any_in_a_deep_plate` passes.

@@ -2,6 +2,7 @@
 
 | Entry | Summary | Release | Status |
 | --- | --- | --- | --- |
+| [a-budget-for-hits](a-budget-for-hits.md) | Hits are limited by how much the resting results change, against the volume's density. That keeps faint features at the worst spots, and leaves at most a fifth of hits | 0.6.0 | stands |
 | [a-fistas-first-hits](a-fistas-first-hits.md) | A lone chunk stores no results until its path is smooth; trying all chunks early did not pay | 0.4.0 | stands |
 | [capping-the-results-error](capping-the-results-error.md) | A user's FISTA gets a cap on the error in the result, and seldom two hits in a row | 0.4.0 | stands |
 | [closed-loop](closed-loop.md) | Gates that close when the solver's steps wobble | 0.1.0 | Replaced: In `recon`, by [one-rule](one-rule.md) |

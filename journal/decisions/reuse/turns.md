@@ -147,7 +147,7 @@ Ordinary families of 128 pixels have 14 to 15% of hits. Bytes and times were not
 With the smaller errors, a chip's boundary rows stood out at 1.27 times the others' error, though that was only 2e-7 of its peak. Three extra bits for halos, in place of two, gave 0.94, for 9% more of their bytes.
 
 **It is not a full cure.** The deep pocket with a floor, which we tried afterwards, went only from 19% to 14%, at 10% of hits. No hits in the last 32 gave 9.8% at 8% of hits, half the roughness 8.7% at 4%, and 12 stiff waves 11%.
-None of those has a margin. Only a solve without hits is known to be safe there.
+None of those has a margin. [A budget](a-budget-for-hits.md) has since replaced this gate.
 
 ## What else changed
 

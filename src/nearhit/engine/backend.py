@@ -5,6 +5,7 @@ nothing: the engine tells it which planes to compute, when to step and when to s
 sees only small arrays in return. Every method is collective unless it says otherwise.
 """
 
+from collections.abc import Iterator
 from typing import NamedTuple, Protocol
 
 import numpy as np
@@ -162,6 +163,9 @@ class Backend(Protocol):
 
     def reset(self, start: Start | None) -> None:
         """Set every state to zero, or to this node's rows of `start`."""
+
+    def sample(self, rows: np.ndarray, heights: np.ndarray) -> Iterator[np.ndarray]:
+        """Those lines of the first volume that this node holds. Not collective."""
 
     def measure_norm(self) -> float:
         """The normal operator's true norm. This may overwrite the states."""

@@ -47,11 +47,11 @@ _LEAST_STIFF_WAVES = 2.5
 _LEAST_SHARE_TO_REST = 0.35
 """With a smaller share of the detail, no plane does."""
 _WEAKEST_TV_TO_REST = 0.5
-_LAST_WITHOUT_HITS = 24
-"""Iterations at the end of a solve, in which the ringing that turns leave dies down."""
-_PERIODS = (1.3, 2.0)
-"""The planes' period over the slab's thickness: a cube's, and that from which the even planes alone
-span the slab, as do the odd ones."""
+_FAINTEST = 3e-4
+"""The contrast that hits must keep, as a share of the volume's high density."""
+_PERIODS, _IN_PERIODS = (1.6, 2.0), (0.5, 1.0)
+"""The planes' period over the slab's thickness, and the share of that detail for it. Under two, the
+even planes alone don't span the slab, so their lag is not wholly offset by the odd ones' lead."""
 _FEW_VIEWS, _ENOUGH_VIEWS = 0.3, 150  # for each column, and for any detector
 _MOST_HELD = 3.0
 """TV's weight times noise over peak, up to which the dual's 16 bits are fine enough for the solve
@@ -77,9 +77,19 @@ def gate(problem: Problem, survey: Survey, tv_weight: float) -> Gate:
     waves = _waves(g)
     stiff_waves = min(_STIFF_WAVES, max(_STIFF_SHARE * waves[-1], _LEAST_STIFF_WAVES))
     may_hit = share >= _LEAST_SHARE_TO_REST and tv_weight >= _WEAKEST_TV_TO_REST
-    overlap = float(np.interp(g.convolved_period / g.nz, _PERIODS, (0, 1)))
-    closes = problem.iterations - 1 - _LAST_WITHOUT_HITS
-    return Gate((waves >= stiff_waves) & may_hit, share, overlap, closes)
+    return Gate((waves >= stiff_waves) & may_hit)
+
+
+def detail_for_hits(problem: Problem, survey: Survey, tv_weight: float) -> float:
+    """The `detail` of that gate, in a volume whose high density is 1.
+
+    A scan with next to no noise has wide, smooth ramps, in which TV damps no error.
+    """
+    g = problem.geometry
+    share = share_of_detail(g, survey, problem.iterations, tv_weight) * _damping(tv_weight)
+    share *= float(np.interp(g.convolved_period / g.nz, _PERIODS, _IN_PERIODS))
+    share *= (survey.noise / survey.tv_noise) ** 2 if survey.noise else 0.0
+    return _FAINTEST * share * math.sqrt(g.n**2 * g.nz * math.cos(g.tilt))
 
 
 def allowance(problem: Problem, survey: Survey, tv_weight: float) -> Allowance:

@@ -10,9 +10,11 @@ import math
 import numpy as np
 
 from nearhit.cache.local.codes import WHOLE
+from nearhit.cache.turns.allowance import Moment
 from nearhit.cache.turns.planner import Plan, Planner
 from nearhit.engine import error_limits
 from nearhit.engine.backend import Backend, Step, Sums
+from nearhit.engine.density import high_density
 from nearhit.engine.problem import Problem
 from nearhit.engine.tally import Tally
 from nearhit.lamino.solver.momentum import momentum
@@ -37,8 +39,10 @@ class CachedSolve:
         g, weight = problem.geometry, problem.tv_weights[number]
         assert problem.tolerance is not None
         self.passes = passes = backend.cached(number, step)
+        self._gate = error_limits.gate(problem, survey, weight)
+        self._detail = error_limits.detail_for_hits(problem, survey, weight)
         self.planner = Planner(
-            error_limits.gate(problem, survey, weight),
+            self._gate,
             problem.tolerance,
             momentum,
             norm=backend.lipschitz * math.cos(g.tilt),
@@ -46,6 +50,7 @@ class CachedSolve:
             cross_links=passes.crosses_links,
         )
         self._team, self._timer, self._planes = team, backend.timer, g.convolved_planes
+        self._backend, self._geometry, self._has_density = backend, g, False
         self._more: Plan | None = None  # what the true keys add to the early plan
         self._early: Plan | None = None  # for the coming step; the last step was given it
         self._steps = self._steps_from_zero = self._near_misses = 0
@@ -69,6 +74,10 @@ class CachedSolve:
         """Decide the next hits from the keys summed over all nodes, after `done` steps."""
         if done == iterations:
             return
+        if not self._has_density and self._gate.is_open(Moment(done, iterations - done - 1), 1):
+            self._has_density = True
+            density = high_density(self._backend, self._team, self._geometry)
+            self._gate.detail = self._detail * density
         with self._timer.timed("cache"):
             early = self.passes.sends_early and done + 1 < iterations
             self._more = self.planner.judge(total, done, early, iterations - done - 1)

@@ -61,7 +61,7 @@ def test_a_sweep_of_a_region_is_close_to_the_whole_volume_and_says_where_it_lies
         assert last.parameters.items() >= where.items() and last.shape == (16, 48, 64)
     assert "around the region" in render(report, tmp_path)
     exact, _ = solve(wide, tmp_path / "e.h5", **options | {"tv_weight": 1, "no_cache": True})
-    assert report.hit_rate > 0.1 and distance(volume, exact) < 0.01
+    assert report.hit_rate > 0.02 and distance(volume, exact) < 0.01
 
 
 @pytest.mark.parametrize(

@@ -10,8 +10,9 @@ from benchmarks.reuse.scan_families import FAMILIES, draw
 from benchmarks.reuse.trials import Trial
 
 REFUSED = ("grains", "untilted", "hidden-parts", "dense-markers")
-"""These seeds have no tilt, or could hide a far lighter part."""
-LEAST_HITS = dict.fromkeys(FAMILIES, 0.11) | dict.fromkeys(REFUSED, 0)
+REFUSED += ("high-dose", "markers", "scintillator")
+"""These seeds have no tilt, could hide a far lighter part, or are over the budget for hits."""
+LEAST_HITS = dict.fromkeys(FAMILIES, 0.025) | dict.fromkeys(REFUSED, 0)
 """At 128 pixels. Larger scans get more."""
 
 

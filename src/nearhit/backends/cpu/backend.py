@@ -1,5 +1,6 @@
 """The engine's `Backend` on one node's cores."""
 
+from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 from weakref import WeakSet
 
@@ -29,6 +30,11 @@ class CpuBackend(HostBackend):
         for fista in self._solves:
             fista.catch_up()
         return super().arrays()
+
+    def sample(self, rows: np.ndarray, heights: np.ndarray) -> Iterator[np.ndarray]:
+        for fista in self._solves:
+            fista.catch_up()
+        return super().sample(rows, heights)
 
     def exact(self, solve: int, step: Step) -> Exact:
         return Exact(self._stepper(solve, step), self.store.is_on_disk and len(self.states) == 1)

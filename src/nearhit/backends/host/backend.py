@@ -126,6 +126,11 @@ class HostBackend(Backend):
                 lines = volume[row, heights]
             yield lines
 
+    def sample(self, rows: np.ndarray, heights: np.ndarray) -> Iterator[np.ndarray]:
+        mine = self.local.rows
+        held = rows[(rows >= mine.start) & (rows < mine.stop)] - mine.start
+        return self.peek(held.tolist(), heights)
+
     def gridder(self, operator: Planes) -> Gridder:
         """What does that operator's work in the set-up."""
         return operator

@@ -1,7 +1,9 @@
-"""Which locations may rest, by the keys of their inputs.
+"""Which locations may rest: as many as a budget for their results' changes allows.
 
-A ledger repays errors only along a smooth path. The *roughness* of a location is the norm of its
-input's third difference in time. Over a healthy solve it falls with the square of the iteration.
+A ledger repays a hit's error, but the solver has meanwhile clipped and shrunk with it. What that
+leaves in the solution is in proportion to how much the resting results were changing. A location's
+*swing* is the norm of that change, with its roughness. Ringing adds to it, and so ends the turns.
+`journal/decisions/reuse/a-budget-for-hits.md` has the measurements.
 """
 
 import math
@@ -9,22 +11,25 @@ from typing import NamedTuple
 
 import numpy as np
 
-FIRST_LEAD = 24
-"""The first iteration in which a location may lead. Until then the path bends too sharply."""
+from nearhit.cache.turns.allowance import Moment
+
+FIRST_LEAD = 40
+"""The first iteration in which a location may lead. Earlier errors grow in plain samples."""
 HISTORY = 4
-"""The inputs in a row that a roughness is measured on."""
-_ROUGHEST = 0.007
-"""The limit on the roughness times (iteration / 10)², as a share of the inputs' scale."""
-_ROUGHEST_WITHOUT_OVERLAP = 0.002
-_RINGING = 2.5  # times the median roughness
-_CALMING = 12  # iterations without a rest, after ringing
+"""The inputs in a row that a roughness, their third difference, is measured on."""
+_SHARE_OF_DETAIL = 0.032
+"""The budget in that iteration. A later one has less, since its errors have less time to fade."""
+_USUAL_LENGTH = 80  # iterations; a shorter solve counts as the end of one so long
+_AT_THE_END = 5.0  # ringing's extra weight
+_DYING = 4.5  # the iterations in which ringing dies down
+_LAST_WITHOUT_LEADS = 3
 _SLACK = 1.5
-"""A factor on both limits for a location that has led already. Calling off its rest can cost a
-pass over all inputs, which one that hovers at a limit would do every few iterations."""
+"""A factor on the budget for locations that have led already. Calling off a rest can cost a pass
+over all inputs, which one that hovers at the limit would do every few iterations."""
 
 
 class Verdict(NamedTuple):
-    """For each location, whether its path is smooth enough."""
+    """For each location, whether it is within the budget."""
 
     to_lead: np.ndarray
     to_rest: np.ndarray
@@ -32,33 +37,27 @@ class Verdict(NamedTuple):
 
 
 class Gate:
-    """`may_rest` marks the locations that ever do, and `share` scales the limit of roughness.
+    """`may_rest` marks the locations that ever do. They are in order, from stiff to soft."""
 
-    Their `overlap`, from 0 to 1, is how fully the even and the odd ones see the same patterns. In a
-    pattern that only one kind sees, no lead offsets a rest's lag, and turns are less stable.
-    None leads from the iteration `closes` on.
-    """
+    def __init__(self, may_rest: np.ndarray) -> None:
+        self.may_rest = may_rest
+        self.detail = 0.0
+        """The norm that all inputs together would have, if they were as faint as the detail to
+        keep. Nothing rests until it is set."""
 
-    def __init__(
-        self,
-        may_rest: np.ndarray,
-        share: float = 1.0,
-        overlap: float = 1.0,
-        closes: float = math.inf,
-    ) -> None:
-        self.may_rest, self._share, self._overlap = may_rest, share, overlap
-        self._closes = closes
-        self._calm_from = np.zeros(len(may_rest))
+    def is_open(self, at: Moment, margin: int = 0) -> bool:
+        """Whether any location could lead then, or would within `margin` iterations."""
+        is_in_time = at.iteration + margin >= FIRST_LEAD and at.left > _LAST_WITHOUT_LEADS
+        return is_in_time and bool(self.may_rest.any())
 
-    def judge(self, iteration: int, roughness: np.ndarray) -> Verdict:
-        """Given each location's `roughness` over the inputs' scale."""
-        if not self.may_rest.any() or iteration < FIRST_LEAD - 1:
-            return Verdict(*np.zeros((2, len(roughness)), bool))
-        limit = self._overlap * _ROUGHEST
-        limit += (1 - self._overlap) * _ROUGHEST_WITHOUT_OVERLAP
-        limit *= self._share * (10 / iteration) ** 2
-        ringing = _RINGING * np.median(roughness[self.may_rest])
-        self._calm_from[roughness > ringing] = iteration + _CALMING
-        may_lead = (roughness < limit) & (iteration >= self._calm_from) & (iteration < self._closes)
-        may_rest = (roughness < _SLACK * limit) & (roughness <= _SLACK * ringing)
-        return Verdict(self.may_rest & may_lead, self.may_rest & may_rest)
+    def judge(self, at: Moment, swing: np.ndarray) -> Verdict:
+        """The softest locations rest first, so that each has neighbours whose leads offset its lag.
+
+        `swing` is in the units of the inputs: the operator's norm counts as 1.
+        """
+        lateness = max(at.iteration, _USUAL_LENGTH - 1 - at.left, 1) / FIRST_LEAD
+        ending = math.sqrt(1 + _AT_THE_END * math.exp(-at.left / _DYING))
+        budget = _SHARE_OF_DETAIL * self.detail / (lateness * ending)
+        spent = np.sqrt(np.cumsum(swing[::-1] ** 2)[::-1])
+        to_lead = (spent < budget) & self.is_open(at, margin=1)
+        return Verdict(self.may_rest & to_lead, self.may_rest & (spent < _SLACK * budget))

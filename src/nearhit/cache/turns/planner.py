@@ -8,7 +8,7 @@ works out the same plan from the same bits, and nothing has to be voted on.
 
 A plan that is made early lets its misses travel while the inputs are still being made. The true
 keys come with the next sum, before any result is used. A location that they put outside the
-tolerance, or show to be rough, then misses after all and repays its debt.
+tolerance, or over the gate's budget, then misses after all and repays its debt.
 """
 
 import math
@@ -37,7 +37,7 @@ _LONGEST_UNDAMPED = 16
 single precision's errors, and momentum amplifies an error that lasts."""
 _LEAST_LEADING = 0.15
 """The share of locations under which their turns would save less than the ledger costs."""
-_FULL_SWING = 0.8  # of the locations that ever rest
+_WARMING = 3  # iterations through the entries, which measure the gains, before the first lead
 
 
 class Plan(NamedTuple):
@@ -69,8 +69,7 @@ class Planner:
 
     `momentum` gives that at the end of an iteration, and `norm` is the operator's. Misses are
     rounded within the `allowance`, if there is one, and piece by piece if they `cross_links`.
-    Unrounded steps go past the entries until some can lead. A solve that times its first turns
-    `awaits_full_swing`, since a few turns cost more than they save.
+    Unrounded steps go past the entries while none could lead.
     """
 
     def __init__(
@@ -81,7 +80,6 @@ class Planner:
         norm: float,
         allowance: Allowance | None = None,
         cross_links: bool = False,
-        awaits_full_swing: bool = False,
     ) -> None:
         self.hits: list[np.ndarray] = []
         self.audits: list[tuple[int, float]] = []
@@ -92,9 +90,6 @@ class Planner:
         self._momentum = lru_cache(4)(momentum)
         self._allowance, self._cross_links = allowance, cross_links
         self._count = count = len(rests.may_rest)
-        self._least_to_begin = max(
-            _LEAST_LEADING, awaits_full_swing * _FULL_SWING * float(rests.may_rest.mean())
-        )
         self._none = np.zeros(count, bool)
         self._keys: list[np.ndarray] = []  # this node's share, and its differences in time
         self._ledger: KeyLedger | None = None
@@ -141,11 +136,11 @@ class Planner:
         scale = math.sqrt(np.mean(own**2)) if 1e-12 < own.max() < 1e17 else math.nan
         least = ROUNDING * own  # keys can't show that a distance is under their own rounding
         self._inputs = now = _Inputs(
-            Moment(iteration, left),
+            at := Moment(iteration, left),
             np.maximum(gap, least),
             np.maximum(step, least),
             accepted_distance(self._tolerance * scale, scale),
-            self._gate.judge(iteration, roughness / scale),
+            self._gate.judge(at, self._gain * np.hypot(step, roughness)),
         )
         planned = self.early
         plan = self._confirm(planned, now) if planned else self._decide(now)
@@ -198,8 +193,9 @@ class Planner:
         (iteration, left), last = inputs.at, self._turn
         rests = last.leads & self._may_rest(inputs) if last else self._none
         able = inputs.smooth.to_lead & (inputs.step <= inputs.radius) & (left > 0)
-        least = _LEAST_LEADING if last else self._least_to_begin
-        if not self._allowance and able.mean() < least and not (last and last.leads.any()):
+        able &= able.mean() >= _LEAST_LEADING
+        may_lead = self._gate.is_open(inputs.at, _WARMING)
+        if not (self._allowance or may_lead or (last and last.leads.any())):
             return Plan(np.arange(self._count), Bits(WHOLE, WHOLE), None)
         if not last:
             return self._plan(~self._none, self._fresh_turn(inputs.at), inputs)._replace(fresh=True)
