@@ -20,9 +20,6 @@ from tests import tiers
 signal.signal(signal.SIGINT, signal.default_int_handler)
 signal.signal(signal.SIGHUP, signal.SIG_DFL)
 
-# Small scans stand in for large ones, so they take the same path: through the cache.
-os.environ[ALWAYS_CACHE_VARIABLE] = "1"
-
 # SigPy imports MPI, which would put a launcher's variables into every later test's commands.
 with suppress(ImportError):
     import mpi4py
@@ -58,6 +55,12 @@ def one_blas_thread():
 def pytest_xdist_auto_num_workers():
     """Many tests start a cluster, so each test process gets several cores."""
     return max(len(os.sched_getaffinity(0)) // 4, 1)
+
+
+@pytest.hookimpl(tryfirst=True)
+def pytest_runtest_setup(item):
+    """Before any fixture, since those of a module run jobs too."""
+    os.environ[ALWAYS_CACHE_VARIABLE] = "1" * bool(item.get_closest_marker("cached"))
 
 
 def pytest_itemcollected(item):

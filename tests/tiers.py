@@ -23,6 +23,17 @@ PATTERNS = {
         recon/recovery/test_lost_records recon/room/test_queue recon/recovery/test_outside_waits
         recon/volumes/test_wide_densities recon/volumes/test_geometry
     """,
+    "cached": """
+        engine/test_* cuda/test_* faults/test_* promises/test_* recon/room/test_*
+        recon/upgrade/test_* arrays/test_solve arrays/test_reconstruct cli/test_config cli/test_plan
+        recon/recovery/test_changing_nodes recon/recovery/test_interruptions
+        recon/recovery/test_stop_signal recon/recovery/test_unfit_nodes
+        recon/volumes/test_between_machines recon/volumes/test_cached_jobs
+        recon/volumes/test_crowded_grains recon/volumes/test_initial recon/volumes/test_levels
+        recon/volumes/test_off_centre recon/volumes/test_region recon/volumes/test_volumes
+        recon/volumes/test_doubtful_volumes recon/volumes/test_files recon/batch/test_batch
+        cli/test_file_commands
+    """,
     "timing": """
         faults/test_faults faults/test_planted_bugs promises/test_* examples/test_*
         cache/test_deadline cache/test_far_and_gone cache/test_remote
