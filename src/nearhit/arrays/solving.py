@@ -1,6 +1,7 @@
 """`nearhit.solve`: the solver of `recon` on arrays, in the calling process."""
 
 import os
+from collections.abc import Sequence
 from contextlib import closing
 from pathlib import Path
 
@@ -34,8 +35,10 @@ from nearhit.lamino import geometry as model
 from nearhit.lamino.solver.levels import Levels
 from nearhit.lamino.solver.placing import OnGrid, Place
 from nearhit.lamino.solver.survey import DEFAULT_TV_WEIGHT, DEFAULT_WEIGHTING
-from nearhit.parallel import parallel_map
 from nearhit.recon.job.memory import Instrument, MemoryNeeds
+from nearhit.recon.job.volume_rows import Rows
+from nearhit.scans.volumes.spec import VolumeSpec
+from nearhit.scans.volumes.writing import Block
 from nearhit.spans import length
 from nearhit.stages.rays import distrust
 from nearhit.stages.shifts import FOUND_DECIMALS
@@ -135,19 +138,25 @@ def _on_grid(g: model.Geometry, initial: ArrayLike) -> OnGrid:
     )
 
 
+class _ArraySink:
+    connections = 0
+
+    def __init__(self, shape: tuple[int, int, int]) -> None:
+        self.volume = np.empty(shape, np.float32)
+
+    def write(self, block: Block) -> None:
+        y0, z0, values = block
+        self.volume.swapaxes(0, 1)[y0 : y0 + len(values), z0 : z0 + values.shape[1]] = values
+
+    def commit(self, _: Sequence[int]) -> None:
+        pass
+
+
 def _result(backend: HostBackend, levels: Levels | None) -> np.ndarray:
-    local, crop, solved = backend.local, backend.geometry.crop, backend.volumes[0]
-    volume = np.empty(_volume_shape(backend.geometry), np.float32)
-    slices = slice(rim := backend.geometry.rim, rim + len(volume))
-
-    def copy(y: int) -> None:
-        row = solved[(at := slice(y, y + 1)), slices, crop]
-        volume[:, y - crop.start] = (levels.added_to(row, at, slices, crop) if levels else row)[0]
-
-    for band in local.stream(local.cuts, lambda band: [solved[band]]):
-        rows = range(max(band.start, crop.start), min(band.stop, crop.stop))
-        parallel_map(copy, rows, local.pool)
-    return volume
+    g = backend.geometry
+    rows = Rows(backend, backend.volumes[0], levels, (g.crop, g.crop), range(g.rim, g.nz - g.rim))
+    rows.write(VolumeSpec("", "h5", shape := _volume_shape(g)), 0, [], sink := _ArraySink(shape))
+    return sink.volume
 
 
 def _with_store(

@@ -18,10 +18,9 @@ from tests.recon.killed_commands import BLIND, at_start
 
 OPTIONS = {"lamino_angle": TILT, "slices": 16, "iterations": 6}
 AS_IF_LARGE = """
-from nearhit.recon.job import relay, scan_stamp
-from nearhit.recon.worker import output
+from nearhit.recon.job import relay, scan_stamp, volume_rows
 scan_stamp.file_status = lambda path: (0, 0, 0)
-relay._ROUNDED_FROM_BYTES = output._LEAST_STRIP_BYTES = output._COMMIT_SECONDS = 0
+relay._ROUNDED_FROM_BYTES = volume_rows._LEAST_STRIP_BYTES = volume_rows._COMMIT_SECONDS = 0
 """
 
 

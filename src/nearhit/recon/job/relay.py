@@ -20,6 +20,7 @@ from nearhit.jobs.worker.link import Link
 from nearhit.recon.job import relay_messages as asked
 from nearhit.recon.job.packing import pack_voxels
 from nearhit.recon.job.spec import FORMAT, JobSpec
+from nearhit.recon.job.volume_rows import BlockSink
 from nearhit.scans.volumes import staging, writing
 from nearhit.scans.volumes.spec import VolumeSpec
 from nearhit.scans.volumes.staging import Draft, WriteForbidden
@@ -58,9 +59,6 @@ class RelayedWriter:
     def commit(self, cuts: Sequence[int]) -> None:
         request, self._blocks = asked.Commit(self._draft, list(cuts), self._blocks), []
         self.served_by.add(self._commands.ask(request).command)
-
-
-VolumeSink = writing.Writer | RelayedWriter
 
 
 @waits.on(waits.PEER)
@@ -137,7 +135,7 @@ class Files(Link):
         answer = self.commands.ask(asked.Begin(draft, wanted, solve)).content
         return msgspec.msgpack.decode(answer, type=asked.Committed)  # type: ignore[no-any-return]
 
-    def write(self, draft: Draft, write_and_commit: Callable[[VolumeSink], None]) -> None:
+    def write(self, draft: Draft, write_and_commit: Callable[[BlockSink], None]) -> None:
         """Repeated if the command changes meanwhile, since its machine may have lost power."""
         if self._sees(draft) and _is_begun_here(draft):
             with suppress(WriteForbidden):

@@ -26,9 +26,9 @@ from nearhit.recon.job.read_frames import labelled_volumes
 from nearhit.recon.job.relay import Files
 from nearhit.recon.job.relay_messages import Committed
 from nearhit.recon.job.run_report import RunReport
+from nearhit.recon.job.volume_rows import Rows
 from nearhit.recon.worker import kept_parts
 from nearhit.recon.worker.misfit import Measured
-from nearhit.recon.worker.output import Rows
 from nearhit.scans.volumes import staging, writing
 from nearhit.scans.volumes.spec import VolumeSpec, tagged
 from nearhit.scans.volumes.staging import Draft
@@ -86,7 +86,8 @@ class Sink(ABC):
 
     def _rows(self, prepared: PreparedJob) -> list[Rows]:
         volumes = zip(self._backend.volumes, self._levels, strict=True)
-        return [Rows(self._backend, prepared, *each) for each in volumes]
+        kept = prepared.crop, prepared.written_slices
+        return [Rows(self._backend, *each, *kept) for each in volumes]
 
 
 class FileSink(Sink):

@@ -53,6 +53,8 @@ def _levels(spec: VolumeSpec) -> list[pyramid.Shape]:
 class Writer:
     """One process's access to a draft that has been begun. Thread-safe."""
 
+    connections = 0
+
     def __init__(self, draft: Draft) -> None:
         self._draft, self._volume = draft, draft.volume
         with explained(draft.spec):

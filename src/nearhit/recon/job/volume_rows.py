@@ -1,9 +1,10 @@
-"""Writing this node's rows of a finished volume, band by band."""
+"""Delivering a node's rows of a finished volume, band by band, for a job or for `nearhit.solve`."""
 
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
 from contextlib import contextmanager
 from functools import partial
 from itertools import pairwise
+from typing import Protocol
 
 import numpy as np
 
@@ -11,8 +12,6 @@ from nearhit.backends.host.backend import HostBackend
 from nearhit.clock import awake
 from nearhit.lamino.solver.levels import Levels
 from nearhit.parallel import parallel_map
-from nearhit.recon.job.prepared import PreparedJob
-from nearhit.recon.job.relay import RelayedWriter, VolumeSink
 from nearhit.scans.volumes import writing
 from nearhit.scans.volumes.spec import VolumeSpec
 from nearhit.spans import length, shifted
@@ -27,29 +26,42 @@ _LEAST_STRIP_BYTES = 64 << 10
 _COMMIT_SECONDS = 1.0
 
 
+class BlockSink(Protocol):
+    """Takes blocks from any thread, and in any order."""
+
+    @property
+    def connections(self) -> int:
+        """How many carry them to another machine, or 0."""
+
+    def write(self, block: writing.Block, /) -> None: ...
+
+    def commit(self, cuts: Sequence[int], /) -> None: ...
+
+
 class Rows:
     """This node's rows of one solved volume, cropped to what is written."""
 
     def __init__(
-        self, backend: HostBackend, prepared: PreparedJob, solved: np.ndarray, levels: Levels | None
-    ) -> None:
+        self, backend: HostBackend, solved: np.ndarray, levels: Levels | None,
+        kept: tuple[slice, slice], slices: range,
+    ) -> None:  # fmt: skip
+        """`kept` are the grid's y and x that are written, and `slices` its z."""
         self._levels = levels
-        self._backend, self._solved, self._slices = backend, solved, prepared.written_slices
-        held, (crop, self._columns) = backend.local.rows, prepared.crop
+        self._backend, self._solved, self._slices = backend, solved, slices
+        held, (crop, self._columns) = backend.local.rows, kept
         first = max(held.start, crop.start)
         self._kept = slice(first, max(first, min(held.stop, crop.stop)))
         self.place = shifted(self._kept, -crop.start)
         """Its rows of the output."""
 
     def write(
-        self, volume: VolumeSpec, first: int, committed: list[tuple[int, int]], sink: VolumeSink
+        self, volume: VolumeSpec, first: int, committed: list[tuple[int, int]], sink: BlockSink
     ) -> None:
         """Write and commit those that are not `committed`, from the row `first` of `volume` on."""
         backend, (_, _, width) = self._backend, volume.shape
         slab, together = range(*volume.slab or volume.shape[:1]), writing.slices_together(volume)
         threads = min(backend.cores, backend.store.budget.threads.misfit)
-        is_relayed = isinstance(sink, RelayedWriter)
-        if isinstance(sink, RelayedWriter):
+        if is_relayed := bool(sink.connections):
             threads = min(threads, sink.connections)
         # It holds a band, the last one and the blocks, in the memory that the misfit's planes had.
         budget = backend.store.budget
