@@ -32,7 +32,7 @@ PATTERNS = {
         recon/volumes/test_crowded_grains recon/volumes/test_initial recon/volumes/test_levels
         recon/volumes/test_off_centre recon/volumes/test_region recon/volumes/test_volumes
         recon/volumes/test_doubtful_volumes recon/volumes/test_files recon/batch/test_batch
-        cli/test_file_commands
+        cli/test_file_commands recon/recovery/test_file_waits
     """,
     "timing": """
         faults/test_faults faults/test_planted_bugs promises/test_* examples/test_*
