@@ -4,13 +4,15 @@ import numpy as np
 import pytest
 
 import nearhit
+from nearhit.cache.remote.fetch import SOCKETS_ONLY_VARIABLE
 from tests.recon.jobs import TILT, read, simulate
 
 
 @pytest.mark.parametrize("axis, width, are_kept", [(34.5, None, True), (18.0, 1.2, False)])
 def test_a_found_axis_gives_the_volume_of_a_job_that_examines_nothing(
-    tmp_path, axis, width, are_kept
+    tmp_path, monkeypatch, axis, width, are_kept
 ):
+    monkeypatch.setenv(SOCKETS_ONLY_VARIABLE, "1")
     simulate(scan := tmp_path / "scan.h5", axis=axis, angles=128, sample_width=width)
     options = {"lamino_angle": TILT, "slices": 16, "iterations": 3, "cache": "off", "nodes": 2}
     found = nearhit.reconstruct(scan, out=tmp_path / "found.h5", **options)

@@ -116,7 +116,7 @@ class Epoch(BaseEpoch):
         self._work(time.perf_counter() - began)
 
     def _examine(self) -> None:
-        """It leaves most cores and all links idle, so the kernels are made beside it."""
+        """It leaves the links idle, so kernels that cross them are made beside it."""
         ahead: list[Future[Kernels | None]] = []
         with ThreadPoolExecutor(1, "kernels") as beside, ExitStack() as stack:
             stack.push(self._end_on_failure)
@@ -132,7 +132,9 @@ class Epoch(BaseEpoch):
             return None
         with ExitStack() as stack:
             stack.push(self._end_on_failure)
-            if self._mesh.share(self._orders.settings.device, str) != "cpu":
+            # On one machine they would only take the examination's cores.
+            is_apart = len(set(self._hosts)) > 1 or bool(os.environ.get(SOCKETS_ONLY_VARIABLE))
+            if not self._mesh.share(is_apart and self._orders.settings.device == "cpu", bool):
                 return None
             room = self._agree_on_room(expected)
             growth = first_growth(expected.geometry, members, room)
