@@ -116,3 +116,9 @@ def test_a_light_plate_that_is_named_as_air_is_asked_about(tmp_path):
     path = write_exchange(tmp_path / "s.h5", scan_with(0.963 * AIR))
     with pytest.raises(OpenQuestions, match="darker than the flats"):
         for_a_job(path, air="0:4")
+
+
+def test_a_bright_first_view_makes_no_plate_air_in_the_outermost_columns(tmp_path):
+    beam = np.r_[1.06, np.random.default_rng(0).normal(1, 0.03, COUNT - 1)]
+    made = scan_with(0.94 * beam[:, None, None] * AIR)
+    assert_asks(write_exchange(tmp_path / "s.h5", made))

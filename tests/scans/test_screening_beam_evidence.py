@@ -220,9 +220,12 @@ def test_unlike_groups_of_flats_around_steady_covered_views_are_asked_about(tmp_
     assert for_a_job(path, beam="steady") == Corrections()
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the air's level is a little off")
-def test_a_decay_beside_a_faint_sample_in_noisy_air_gets_its_true_level(tmp_path):
-    scan = plain_scans.make(241)
+OFF = pytest.mark.xfail(strict=True, raises=AssertionError, reason="the air's level is off")
+
+
+@pytest.mark.parametrize("seed", [202, 233, pytest.param(241, marks=OFF)])
+def test_a_decay_beside_a_faint_sample_in_noisy_air_gets_its_true_level(tmp_path, seed):
+    scan = plain_scans.make(seed)
     beam = np.linspace(1, 0.9, len(scan.data))
     found = for_a_job(write_lit(tmp_path / "s.h5", scan, beam), scan.tilt).beam
     assert abs(np.log(found / beam).mean()) < 0.02 * scan.attenuation().mean()

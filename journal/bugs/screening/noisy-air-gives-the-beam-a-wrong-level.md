@@ -10,6 +10,8 @@ release: 0.6.0
 - **How it shows:** Of 1,200 simulated scans under a changing beam, 39 keep an error of over 2% of their mean attenuation, mostly 2 to 11%. Most are plain shapes, and many are faint.
 - **Cause:** In those that were traced, the course was right and the level was not. It comes from a few patches, which hold the flats' noise, a weak fringe or a little of the sample.
 - **Tried:** Choosing patches by their noise, lightness or number, holding the air to the flats beside it, and a least precision for air. Together they left the figures above.
+- **Partly mended:** A group forms around the clearest patches, so it is too bright. Unless the flats show its level, that is now the median of all patches that are as still and within 2%.
+  Those 1,200 scans went from 40 wrong to 22, and 720 fresh ones from 16 to 18, with both new ones just over the limit. Under a strong flicker on a decay, 180 scans went from 17 to 4.
 - **Not tried:** Measuring the level over all pixels outside the sample's outline, in place of patches.
 - **Test:** an expected failure in `tests/scans/test_screening_beam_evidence.py`.
 
@@ -20,5 +22,6 @@ release: 0.6.0
 - **Cause:** Air must match the flats within at most 3% in the one view beside them (`_offset_beside_the_flats`). The fit then takes a single view's beam for the flats'.
 - **Fix:** Under a flicker, the beam at the flats' time comes from a line through as many views as bring its error to 0.4%, and at most half of them (`air.Trend`). A single flat's own flicker no longer counts either.
   The fit takes its view of known beam by the same line. Merely raising the limit would have let [light plates](a-light-plate-taken-for-air.md) pass for air; now a bright first view doesn't excuse a plate of 6% any more.
-- **Cost:** Of the 1,200 scans above, two more are followed in place of a question, and one of those has the wrong level of noisy air.
+  Where the line's slope may be chance, the mean of those views is taken, which halves the error. The rule on the outermost columns had the same fault, and uses the same trend.
+- **Gain:** On 180 scans with a flicker of 2.5 to 6% on a decay of 10%, 19 were followed rightly and 6 wrongly; now 61 and 4. With a plate of 5% over the whole frame, 37 took it for air, and now 4.
 - **Tests:** those of a flicker in `tests/scans/test_named_air.py`.

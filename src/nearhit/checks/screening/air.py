@@ -82,8 +82,11 @@ class Trend(NamedTuple):
         count = max(fewest, round(min(needed, len(times) * _MOST_IN_A_TREND)))
         near = np.argsort(np.abs(times - time), kind="stable")[:count]
         line = np.vander(times[near] - times[near[0]], 2)
-        value = np.linalg.lstsq(line, values[near], rcond=None)[0][1]
-        return cls(float(value), flicker * min(_END_OF_A_LINE / np.sqrt(len(near)), 1), near)
+        value, mean = np.linalg.lstsq(line, values[near], rcond=None)[0][1], values[near].mean()
+        error = flicker / np.sqrt(len(near))
+        if count > fewest and abs(value - mean) < _SURE * error:  # its slope may be chance
+            return cls(float(mean), error, near)
+        return cls(float(value), min(_END_OF_A_LINE * error, flicker), near)
 
 
 def has_air(attenuation: np.ndarray, most: float = np.inf) -> bool:
@@ -117,6 +120,18 @@ def candidates(
         if _is_the_beams(air, attenuation, places, patches):
             found.append((air, _is_broad(patches, attenuation.mean(axis=0), places)))
     return found
+
+
+def level_of_all_air(found: Air, attenuation: np.ndarray, angles: np.ndarray) -> float:
+    """What the air that was `found` absorbs beyond the usual patch that is as still and light.
+
+    A group forms around the clearest patches, which the flats' noise or a fringe has made so.
+    """
+    left = (attenuation - found.attenuation[:, None])[np.argsort(angles, kind="stable")]
+    levels, noises = left.mean(axis=0), np.diff(left, axis=0).std(axis=0) / np.sqrt(2)
+    is_still = np.array(list(map(beyond_noise, left.T, noises))) < _MOST_APART
+    alike = levels[is_still & (np.abs(levels) < 2 * AIR)]
+    return -float(np.median(alike)) if len(alike) >= _LEAST_PATCHES else 0.0
 
 
 def _groups_in_step(attenuation: np.ndarray, angles: np.ndarray) -> list[np.ndarray]:

@@ -68,6 +68,8 @@ class BeamJudge(ReferenceJudge):
                 continue
             self._has_air = True
             if is_brighter or each.differs_from(recorded, least):
+                if not (is_brighter or offset):  # the flats didn't show the level
+                    offset = air.level_of_all_air(each, attenuation, scan.angles[at])
                 course = np.interp(
                     scan.numbers, scan.numbers[at], added - (0 if is_brighter else offset or 0)
                 )

@@ -8,6 +8,8 @@ from collections.abc import Callable
 
 import numpy as np
 
+from nearhit.checks.screening.air import Trend
+
 _RIM = 0.02  # of the width
 _PROBES = 9
 _AIR, _LEAST_CHANGE = 0.01, 0.02  # in attenuation
@@ -24,9 +26,13 @@ def from_rims(
         count = max(2, round(_RIM * len(columns)))
         return float(min(columns[:count].mean(), columns[-count:].mean()))
 
+    def matches_the_flats(view: int) -> bool:
+        trend = Trend.at(view, np.arange(len(means)), means, 1)
+        return bool(abs(rim(view) - means[view] + trend.value) < _AIR + min(trend.error, _AIR))
+
     if len(means) < _PROBES or not np.ptp(means) > _LEAST_CHANGE:
         return None
-    if not any(abs(rim(view)) < _AIR for view in flats_at):
+    if not any(map(matches_the_flats, flats_at)):
         return None
     probes = [*np.linspace(0, len(means) - 1, _PROBES).astype(int), means.argmin(), means.argmax()]
     absorbed = np.array([means[view] - rim(int(view)) for view in probes])
