@@ -15,6 +15,7 @@
 | [one-pass-for-a-hit](one-pass-for-a-hit.md) | A hit reads its input once and its result once | 0.1.0 | stands |
 | [probing-together](probing-together.md) | Clients in lockstep probe in the same rounds | 0.1.0 | Replaced: Its budgets, by [cheap-calls](cheap-calls.md) |
 | [split-operator-for-users](split-operator-for-users.md) | An adapter for MPI solvers that owns the exchange | 0.1.0 | stands |
+| [state-for-any-solver](state-for-any-solver.md) | A user's ranks form a mesh of their own and run the jobs' saves, as a job that is never queued | 0.6.0 | stands |
 | [stepping-aside](stepping-aside.md) | The first rule for when reuse pays | 0.1.0 | Replaced: Wholly, by [cheap-calls](cheap-calls.md) |
 | [the-last-look-at-the-clock](the-last-look-at-the-clock.md) | Check the deadline last, and undo a late hit | 0.1.0 | stands |
 | [the-load-replay](the-load-replay.md) | A workload that is hard to flatter | 0.1.0 | stands |

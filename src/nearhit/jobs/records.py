@@ -15,6 +15,8 @@ _WORKING = ("seats", "orders", "probes", "previews")
 STUCK = "stuck"
 """The state in which the command gives up on a disk. The notice is then its error."""
 WAITING = "waiting for the recon command: the nodes cannot see its files as they were submitted"
+OWN_PROGRAM = "own program"
+"""The state of a job that its user's program runs, and no worker."""
 AWAITING_HOLDERS = "waiting for one of their nodes to return. If none can, pass --restart"
 
 

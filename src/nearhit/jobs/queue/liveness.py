@@ -6,8 +6,9 @@ from nearhit.cluster import jobs
 from nearhit.cluster.handle import Cluster
 from nearhit.cluster.membership import control
 from nearhit.jobs.queue.admission import Queue
+from nearhit.jobs.queue.attendance import is_attended
 from nearhit.jobs.queue.room import solving_nodes
-from nearhit.jobs.records import JobRecords
+from nearhit.jobs.records import OWN_PROGRAM, JobRecords
 from nearhit.state.ledger import list_jobs
 
 _FOR_A_BEAT = 1.0
@@ -19,8 +20,14 @@ def statuses(cluster: Cluster) -> dict[str, str]:
     unended = {job for job, status in found.items() if status == "running"}
     queued = unended.intersection(Queue(cluster).waiting())
     idle = unended - _alive(cluster, unended.intersection(jobs.active(cluster)))
+    idle -= {job for job in idle - queued if _has_a_program(cluster, job)}
     found |= dict.fromkeys(idle, "interrupted") | dict.fromkeys(queued, "queued")
     return found | dict.fromkeys(unended & Queue(cluster).parked(), "solved")
+
+
+def _has_a_program(cluster: Cluster, job: str) -> bool:
+    progress = JobRecords(cluster.registry, job).progress.peek()
+    return bool(progress and progress.state == OWN_PROGRAM and is_attended(cluster, job))
 
 
 def _alive(cluster: Cluster, active: set[str]) -> set[str]:

@@ -1,6 +1,6 @@
 """A worker's listening port, through which peers probe it and join its mesh, and its own calls.
 
-All of it runs on one event loop, which lasts as long as the process.
+All of it runs on one event loop, which in a worker lasts as long as the process.
 """
 
 import asyncio
@@ -89,10 +89,22 @@ class Listener:
         self.endpoint = Endpoint((advertised, port.getsockname()[1]), secrets.token_hex(8))
         self._loop = asyncio.new_event_loop()
         self._loop.set_default_executor(ThreadPoolExecutor(_BLOCKING_THREADS, "listener"))
-        serve = self._loop.run_until_complete
-        threading.Thread(
-            target=serve, args=[self._accept(port)], name="listener", daemon=True
-        ).start()
+        self._over: asyncio.Future[None] = self._loop.create_future()
+        threading.Thread(target=self._serve, args=[port], name="listener", daemon=True).start()
+
+    def close(self) -> None:
+        """For a process that goes on without it. It doesn't wait."""
+        self._loop.call_soon_threadsafe(self._over.set_result, None)
+
+    def _serve(self, port: socket.socket) -> None:
+        self._loop.run_until_complete(self._accept(port))
+        self._loop.remove_reader(port)
+        port.close()
+        for task in (tasks := asyncio.all_tasks(self._loop)):
+            task.cancel()
+        if tasks:
+            self._loop.run_until_complete(asyncio.wait(tasks))
+        self._loop.close()
 
     @property
     def unreached(self) -> set[str]:
@@ -160,8 +172,8 @@ class Listener:
         return await calls.within(seconds, asking)
 
     async def _accept(self, port: socket.socket) -> None:
-        """Returns only by raising the error of a connection's task, which would else be lost."""
-        failed: asyncio.Future[None] = self._loop.create_future()
+        """Until `close`. It raises the error of a connection's task, which would else be lost."""
+        failed = self._over
 
         def ended(task: asyncio.Task[None]) -> None:
             self._tasks.discard(task)

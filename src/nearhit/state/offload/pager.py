@@ -190,6 +190,12 @@ class Pager:
             with self.using(views_of(item), upcoming):
                 yield item
 
+    def set_aside(self, owner: object, most: int) -> int:
+        """So many bytes of the budget, or what is left of it, for as long as the `owner` lives."""
+        with self._lock:
+            self._charge(owner, size := min(most, self._room(None)))
+        return size
+
     def forgive(self, views: Iterable[np.ndarray], on_damage: Callable[[], None]) -> None:
         """Call `on_damage`, instead of failing, before damage to these views' arrays is used."""
         for mapping, _ in self._spans(views):

@@ -8,6 +8,7 @@ A node with many tiles stages them in several packs. A commit may carry
 tiles over from the previous one. What it doesn't list, and is older than it, is deleted.
 """
 
+import random
 import threading
 from collections import Counter
 from collections.abc import Collection, Iterator, Mapping, Sequence
@@ -73,6 +74,7 @@ class Saver:
 
     Tiles are staged in memory if they fit in `snapshot_memory`, and otherwise on this node's disk.
     Without `copies`, it keeps as many as the job's last save has.
+    Unless it `has_own_disk`, the process can't write that of `me`, and sends every copy away.
     """
 
     def __init__(
@@ -85,7 +87,9 @@ class Saver:
         pager: Pager | None = None,
         snapshot_memory: int = 0,
         copies: int | None = None,
+        has_own_disk: bool = True,
     ) -> None:
+        self._has_own_disk = has_own_disk
         self._cluster = cluster
         self._ledger = Ledger(cluster.registry, job)
         record = self._ledger.read()
@@ -216,11 +220,11 @@ class Saver:
         try:
             try:
                 is_slow = self._me.node in self.slow_disks and self._can_do_without(self._me, ())
-                staged.fill(self._snapshots, pool, may_use_disk=not is_slow)
+                staged.fill(self._snapshots, pool, self._has_own_disk and not is_slow)
             except OSError as error:
                 staged.release()
                 staged = Staged(self._store, self._epoch, iteration, tiles, self._pager)
-                self._place(staged, 0, {self._me.node: cause(error)})
+                self._place(staged, 0, {self._me.node: cause(error)} if self._has_own_disk else {})
         except BaseException:
             staged.release()
             raise
@@ -373,6 +377,12 @@ class Saver:
             self._avoided.update(lives)
             self._refresh_placement()
 
+    def follow_the_nodes(self) -> None:
+        """For a process that outlives its node. No agent would serve or delete packs there."""
+        self._refresh_placement()
+        if (disks := self._placement.disks) and self._me not in disks:
+            self._has_own_disk, self._me = False, random.choice(disks)
+
     def keep_copies(self, copies: int) -> None:
         """From now on. It doesn't wait for the registry, so the solver may call it."""
         if copies != self.copies:
@@ -431,7 +441,7 @@ class Saver:
 
             try:
                 with self._waiting(f"the disk of {disk.node}"):
-                    if disk.id == self._me.id:
+                    if disk.id == self._me.id and self._has_own_disk:
                         self._own_disk.keep(staged, advancing)
                     elif not (self._me in holders and self._link(staged, disk)):
                         with self._peers.session(disk) as session:
@@ -529,7 +539,8 @@ class Saver:
     def _copies(self, refresh: bool = False) -> Copies:
         if refresh:
             self._refresh_placement()
-        return Copies(self._peers, self._placement, self._cluster.folder, self._store)
+        local = self._store if self._has_own_disk else None
+        return Copies(self._peers, self._placement, self._cluster.folder, local)
 
     def _refresh_placement(self, max_age: float = 0.0) -> None:
         """Not part of an ordinary `secure`, so a save's load on the registry is the leader's."""

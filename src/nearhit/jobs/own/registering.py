@@ -1,0 +1,81 @@
+"""What the first rank of a user's solver does in the registry."""
+
+from collections.abc import Callable
+from contextlib import suppress
+
+import msgspec
+
+from nearhit.cluster.handle import Cluster
+from nearhit.cluster.registry.base import RegistryUnavailable
+from nearhit.errors import NearhitError
+from nearhit.jobs.client import submit
+from nearhit.jobs.own.kind import OwnSolver, job_id
+from nearhit.jobs.records import OWN_PROGRAM, JobRecords, Orders, Progress, Settings
+from nearhit.state.disks.peers import Peers
+from nearhit.state.errors import Fenced
+from nearhit.state.records import JobRecord, Manifest
+from nearhit.state.saves.copies import Copies
+from nearhit.state.saves.placement import Placement, live_disks
+from nearhit.state.saves.recall import Recall
+from nearhit.wire import Address
+
+
+class Registration:
+    """One launch of one job."""
+
+    def __init__(self, cluster: Cluster, solver: OwnSolver) -> None:
+        self.job = job_id(solver.name)
+        self._cluster, self._solver = cluster, solver
+        self._records = JobRecords(cluster.registry, self.job)
+        self._record: JobRecord | None = None
+        self._held_runs: set[str] = set()
+
+    def begin(self, check: Callable[[Manifest], object], copies: int | None) -> JobRecord:
+        """Raise the epoch, which fences any earlier launch, unless its last save fails `check`."""
+        ledger, seen = self._records.ledger, self._latest_record()
+        if seen and seen.needs_state and seen.saved:
+            self._check(seen, check)
+        record = ledger.create(msgspec.json.encode(self._solver), copies=copies)
+        if not (raised := ledger.raise_epoch(record, b"")):
+            raise Fenced(f"Another launch of the job {self._solver.name} has just begun")
+        self._record = raised
+        self._records.ended.post(None)
+        return raised
+
+    def announce(self, address: Address, iteration: int) -> None:
+        """The job counts as running for as long as that address answers."""
+        self._records.orders.post(Orders(Settings(), (address,)))
+        self.post(iteration)
+
+    def post(self, iteration: int) -> None:
+        with suppress(RegistryUnavailable):
+            progress = Progress(self.job, self._solver.iterations, OWN_PROGRAM, iteration)
+            self._records.progress.post(progress)
+
+    def finish(self) -> None:
+        assert self._record
+        self._records.ledger.set_status(self._record.epoch, "done", run=self._record.run)
+        submit.tidy_up(self._cluster, self.job, is_standing=True, held=self._held_runs)
+
+    def _latest_record(self) -> JobRecord | None:
+        """With the furthest save that the disks hold, in case the registry has gone back."""
+        disks = Recall(self._cluster, self.job, submit.nodes_up(self._cluster))
+        self._held_runs, record = disks.runs, self._records.ledger.read()
+        later, record = disks.later_runs(record), record and disks.catch_up(record)
+        reached = (record.saved_iteration or 0) if record and record.needs_state else 0
+        if further := [run for run in later if (run.saved_iteration or 0) > reached]:
+            self._records.ledger.store_spec(msgspec.json.encode(self._solver), JobRecord(""))
+            return disks.adopt(further[0].run, record)
+        return record
+
+    def _check(self, record: JobRecord, check: Callable[[Manifest], object]) -> None:
+        """A save that can't be read now is checked when it is loaded."""
+        cluster = self._cluster
+        assert record.saved
+        peers = Peers(cluster.secret, record.run, None)
+        try:
+            copies = Copies(peers, Placement(live_disks(cluster.members())), cluster.folder)
+            manifest = copies.manifest(record.saved)
+        except (NearhitError, OSError):
+            return
+        check(manifest)
