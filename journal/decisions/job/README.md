@@ -12,13 +12,13 @@
 | [fencing-the-output](fencing-the-output.md) | Each epoch writes a volume of its own | 0.2.0 | stands |
 | [reading-the-scan-once](reading-the-scan-once.md) | The command still screens the whole scan; a pass on the nodes was tried, and is not built | 0.4.0 | Replaced: By [screening-with-idle-nodes](screening-with-idle-nodes.md) |
 | [refilling-during-one-solve](refilling-during-one-solve.md) | A gap's two refills are made during one rough solve of 20 iterations, after a coarse solve of half the views | 0.4.0 | stands |
-| [rounding-the-volume-for-the-link](rounding-the-volume-for-the-link.md) | A cached job's rows cross the command's link in 10 bits a voxel in place of 23, rounded below the volume's own roughness | 0.6.0 | stands |
+| [rounding-the-volume-for-the-link](rounding-the-volume-for-the-link.md) | A cached job's rows cross the command's link in 15 bits a voxel in place of 23, rounded to a few millionths of its high density | 0.6.0 | stands |
 | [screening-with-idle-nodes](screening-with-idle-nodes.md) | Workers that stand by measure a large scan for the command's screening, or are sent its frames meanwhile, and the command waits for none of them | 0.4.0 | stands |
 | [set-up-between-machines](set-up-between-machines.md) | Overlap the set-up's work with its sending | 0.1.0 | stands |
 | [solving-on-a-guess](solving-on-a-guess.md) | Start to solve while the scan is examined, and smaller savings | 0.1.0 | Replaced: The guess, by [one-path](../iteration/one-path.md) |
 | [the-checks-own-loops](the-checks-own-loops.md) | Screening's pass and the small solves are native, in place of overlapping them with other work | 0.4.0 | stands |
 | [the-commands-link](the-commands-link.md) | Frames and voxels pass the command packed, and are written directly | 0.2.0 | stands |
 | [the-ends-of-a-job](the-ends-of-a-job.md) | Where the time outside the iterations goes, the small savings that were made, and the command's link as the limit | 0.4.0 | stands |
-| [touching-memory-ahead](touching-memory-ahead.md) | Workers touch their job's memory while the command still screens, and the frames that are sent meanwhile no longer wait for answers | 0.6.0 | stands |
+| [touching-memory-ahead](touching-memory-ahead.md) | Workers touch their job's memory while the command still screens, frames no longer wait for answers, and kernels are made beside the examination | 0.6.0 | stands |
 | [writing-by-offset](writing-by-offset.md) | Each node writes its rows into one file | 0.1.0 | Replaced: Its way of writing large volumes, by [the-commands-link](the-commands-link.md) |
 | [zarr-pyramid](zarr-pyramid.md) | Coarse levels that don't depend on the number of nodes | 0.1.0 | stands |

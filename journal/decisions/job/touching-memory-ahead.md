@@ -1,5 +1,5 @@
 ---
-summary: Workers touch their job's memory while the command still screens, and the frames that are sent meanwhile no longer wait for answers
+summary: Workers touch their job's memory while the command still screens, frames no longer wait for answers, and kernels are made beside the examination
 status: stands
 release: 0.6.0
 ---
@@ -37,3 +37,29 @@ Half the cores have 18 core-seconds before the set-up begins, which at that rate
 Four senders each read a frame, packed it, sent it, and waited until the node had unpacked it. So four frames at most were under way, for 16 nodes.
 Now only reading and packing take turns, every node's connection carries frames all the time, and nothing is acknowledged. Later requests, for frames and for rows,
 use three connections a node in place of one: in the same run the nodes' rows trickled in for the last 6 s, at a quarter to two thirds of the link's rate.
+
+## Kernels beside the examination
+
+Repacked planes need two more trips for their kernels. They depend on the grid but not on the axis, so the nodes make them for the expected grid once the small copy is collected, on a backend that is then thrown away.
+
+| On 32 AMD EPYC cores, three runs in turn | Examination, and then kernels | Both together |
+|---|---|---|
+| One machine, 512²×128 | 0.90, 0.91, 1.00 s | 0.96, 1.00, 1.04 |
+| One machine, 1024²×256 | 1.46, 1.48, 1.48 | 1.47, 1.50, 1.55 |
+| Six imitation machines, 1024²×256 | 2.88, 2.89, 3.35 | 2.59, 2.75, 2.76 |
+
+We had expected to hide all of the kernels' time. On one machine it gained nothing, most likely because the examination is a chain of short rounds, each of which then waits for a core.
+So it is done only between machines. There the gain should be larger than in the imitation, since half of 16 nodes don't examine, and real links keep the kernels' cores waiting.
+
+## What the imitation showed
+
+The same runs, with a command's link of 1.6 Gbit/s, from a file of 1.3 GB. Their memory is quick to touch, so the reserve can't show.
+
+| Seconds | Before | After |
+|---|---|---|
+| Until the team is at work | 3.5, 3.7, 4.3 | 4.2, 4.2, 4.7 |
+| Examination and kernels | 2.9, 2.9, 3.4 | 2.6, 2.8, 2.8 |
+| Fetching and transforming | 2.5, 2.6, 4.1 | 2.0, 2.1, 2.2 |
+
+So **here the set-up gained nothing:** the senders took from the screening what the reading gained. This link needs 4.9 s for the frames, and so was nearly hidden before.
+The slab's needs 12 s, of which 6 were idle.

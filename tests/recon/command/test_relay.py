@@ -6,10 +6,11 @@ from hypothesis import given
 from hypothesis.extra import numpy as arrays
 from hypothesis.strategies import sampled_from
 
+from benchmarks.reuse.trials import local_change
 from nearhit import NearhitError
 from nearhit.jobs.worker.commands import Reply
 from nearhit.recon.job.fetched_frames import FetchedFrames
-from nearhit.recon.job.packing import pack, pack_voxels, unpack, unpack_voxels
+from nearhit.recon.job.packing import pack, pack_voxels, rounding_step, unpack, unpack_voxels
 from nearhit.scans import open_scan
 from nearhit.scans.source import ScanSource
 from tests.recon.jobs import wait_for
@@ -34,32 +35,18 @@ def test_frames_travel_in_fewer_bytes(scan):
     assert len(pack([frames])) < 0.85 * frames.nbytes
 
 
-@given(arrays.arrays("f4", arrays.array_shapes(min_dims=3, max_dims=3, max_side=5)))
-def test_voxels_that_may_not_be_rounded_keep_every_bit(values):
-    assert unpack_voxels(pack_voxels(values, may_round=False)).tobytes() == values.tobytes()
+@given(arrays.arrays("f4", arrays.array_shapes(min_dims=3, max_dims=3)), sampled_from([0, 1, 1e-9]))
+def test_no_voxel_moves_by_more_than_three_millionths_of_the_high_density(values, density):
+    found = unpack_voxels(pack_voxels(values, rounding_step(density)))
+    np.testing.assert_allclose(found, values, rtol=0, atol=3e-6 * density, strict=True)
+    assert not found[values == 0].any()
 
 
-@pytest.mark.parametrize("width", [1, 100, 128, 300])
-@pytest.mark.parametrize("scale, level", [(1, 0), (1e-20, 0), (1e30, 0), (1e-3, 1), (0, 0.3)])
-def test_rounding_keeps_zeros_signs_and_the_detail_of_a_plain_matrix(width, scale, level):
-    detail = np.random.default_rng(0).normal(0, scale, (3, 4, width))
-    values = np.maximum(level + detail, 0).astype("f4")
-    found = unpack_voxels(pack_voxels(values, may_round=True))
-    assert found.dtype == "f4" and found.min() >= 0 and not found[values == 0].any()
-    assert abs(found - values).max() <= 0.002 * scale
-
-
-def test_rounding_keeps_a_faint_feature_beside_a_dense_part():
-    values = np.random.default_rng(1).normal(1, 0.003, (8, 8, 512)).astype("f4")
-    values[..., 100:120], values[..., 60:64] = 3000, values[..., 60:64] + 0.02
-    packed = pack_voxels(values, may_round=True)
-    assert abs(unpack_voxels(packed) - values).max() < 0.001
-    assert len(packed) < 0.4 * values.nbytes
-
-
-def test_voxels_that_are_not_finite_travel_as_they_are():
-    values = np.array([[[np.nan, 1.001, np.inf]]], "f4")
-    assert unpack_voxels(pack_voxels(values, may_round=True)).tobytes() == values.tobytes()
+def test_rounding_saves_bytes_and_changes_no_spot_of_a_noisy_volume():
+    values = np.random.default_rng(1).normal(1, 0.02, (32, 32, 256)).astype("f4")
+    packed = pack_voxels(values, rounding_step(np.quantile(values, 0.99)))
+    assert 0 < local_change(unpack_voxels(packed), values) < 2e-6
+    assert len(packed) < 0.8 * len(pack([values]))
 
 
 class Serving:

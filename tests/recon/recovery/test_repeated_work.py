@@ -9,18 +9,19 @@ import numpy as np
 import pytest
 
 import nearhit
+from benchmarks.reuse.trials import local_change
 from nearhit.cluster import cluster_folder
 from nearhit.cluster.launch import local
 from nearhit.recon.command import serving
 from nearhit.recon.job import relay_messages as asked
-from tests.recon.jobs import TILT, distance, read
+from tests.recon.jobs import TILT, read
 from tests.recon.killed_commands import BLIND, at_start
 
 OPTIONS = {"lamino_angle": TILT, "slices": 16, "iterations": 6}
 AS_IF_LARGE = """
-from nearhit.recon.job import relay, scan_stamp, volume_rows
+from nearhit.recon.job import scan_stamp, volume_rows
 scan_stamp.file_status = lambda path: (0, 0, 0)
-relay._ROUNDED_FROM_BYTES = volume_rows._LEAST_STRIP_BYTES = volume_rows._COMMIT_SECONDS = 0
+volume_rows._LEAST_STRIP_BYTES = volume_rows._COMMIT_SECONDS = 0
 """
 
 
@@ -78,7 +79,8 @@ def test_committed_rows_are_not_sent_again(solve, exact):
     assert again and not again & kept
 
 
-def test_a_large_cached_volume_travels_rounded(solve, exact):
+def test_a_cached_volume_travels_rounded_and_no_spot_changes(solve, scan, tmp_path, monkeypatch):
     rounded, _ = solve(cache="on")
-    assert 1e-5 < distance(rounded, exact) < 2e-3 and rounded.min() == 0
-    assert np.mean(rounded[rounded > 0].view(np.uint32) % 16 == 0) > 0.9
+    monkeypatch.undo()
+    nearhit.reconstruct(scan, out=tmp_path / "direct.h5", nodes=4, cache="on", **OPTIONS)
+    assert 0 < local_change(rounded, read(tmp_path / "direct.h5")) < 2.5e-6

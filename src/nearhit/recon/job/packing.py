@@ -5,6 +5,7 @@ are split into planes of their first, second, ... bytes, and Zstandard codes eac
 journal/decisions/job/the-commands-link.md compares other ways.
 """
 
+import math
 from collections.abc import Sequence
 
 import msgspec
@@ -17,13 +18,9 @@ _FEW_MATCHES = zstandard.ZstdCompressionParameters(
     strategy=zstandard.STRATEGY_FAST, min_match=7, hash_log=6, window_log=17
 )
 """Noise has no repeats to look for. The gain is the Huffman code's."""
-_RUN_VOXELS = 128
-_ROUGHNESS_BITS = 3
-"""A run is rounded to at most an eighth of the usual change from one voxel to the next."""
-_RANGE_BITS = 11
-"""And to at most 1/2048 of its range, which is the finer step in pure noise."""
-_FLOAT_BITS = 24
-_LEAST_EXPONENT = -100  # a finer step's inverse may not be a float
+_STEP_SHARE = 6e-6
+"""Of a volume's high density. The mean of 3³ voxels then moves by about 2 millionths at most."""
+_STEPS = 2.0**-100, 2.0**100  # whose inverses are floats too
 
 
 class _Packed(msgspec.Struct, array_like=True):
@@ -40,39 +37,23 @@ def unpack(packed: bytes | bytearray) -> list[np.ndarray]:
     return [_unpack(each) for each in msgspec.msgpack.decode(packed, type=list[_Packed])]
 
 
-def pack_voxels(values: np.ndarray, may_round: bool) -> bytes:
-    """Float32 lines. If they are rounded, zeros stay zeros and nothing changes its sign."""
-    if not (may_round and np.isfinite(values).all()):
+def rounding_step(high_density: float) -> float:
+    """A power of two, so that rounding to it is exact. 0 for none."""
+    step = _STEP_SHARE * high_density
+    return 2.0 ** math.floor(math.log2(step)) if _STEPS[0] < step < _STEPS[1] else 0.0
+
+
+def pack_voxels(values: np.ndarray, step: float) -> bytes:
+    """Float32 lines, rounded to multiples of `step` if that is not 0 and they can be counted."""
+    if not (step and max(values.max(), -values.min()) < step * np.iinfo(np.int32).max / 2):
         return pack([values])
-    width = values.shape[-1]
-    if short := -width % _RUN_VOXELS:
-        values = np.pad(values, [(0, 0)] * (values.ndim - 1) + [(0, short)], "edge")
-    runs = values.reshape(*values.shape[:-1], -1, _RUN_VOXELS)
-    exponents = _step_exponents(runs)
-    scaled = runs * np.ldexp(np.float32(1), -exponents)[..., None]
-    codes = np.rint(scaled, out=scaled).astype(np.int32).reshape(values.shape)
-    return pack([codes[..., :width], exponents])
+    scaled = values * np.float32(1 / step)
+    return pack([np.rint(scaled, out=scaled).astype(np.int32), np.array([[step]], np.float32)])
 
 
 def unpack_voxels(packed: bytes | bytearray) -> np.ndarray:
-    lines, *exponents = unpack(packed)
-    if not exponents:
-        return lines
-    steps = np.ldexp(np.float32(1), exponents[0]).repeat(_RUN_VOXELS, axis=-1)
-    return np.multiply(lines, steps[..., : lines.shape[-1]], dtype=np.float32)
-
-
-def _step_exponents(runs: np.ndarray) -> np.ndarray:
-    """A run's roughness is the geometric mean of its changes, which a dense edge hardly raises."""
-    low, high = runs.min(axis=-1), runs.max(axis=-1)
-    with np.errstate(over="ignore"):
-        biased = (np.diff(runs).view(np.uint32) >> 23).astype(np.uint8)  # the exponents' bits
-    changes = np.count_nonzero(biased, axis=-1)
-    roughness = biased.sum(axis=-1, dtype=np.int32) // np.maximum(changes, 1) - 127
-    span = np.frexp(high / 2 - low / 2)[1]
-    finest = np.maximum(np.frexp(np.maximum(-low, high))[1] - _FLOAT_BITS, _LEAST_EXPONENT)
-    wanted = np.minimum(roughness - _ROUGHNESS_BITS, span - _RANGE_BITS)
-    return np.asarray(np.maximum(wanted, finest), np.int8)
+    values, *step = unpack(packed)
+    return np.multiply(values, step[0], dtype=np.float32) if step else values
 
 
 def _pack(values: np.ndarray) -> _Packed:

@@ -28,8 +28,6 @@ from nearhit.team.mesh import Mesh
 from nearhit.wire import Address
 
 _PROMPT_SECONDS = 1.0
-_ROUNDED_FROM_BYTES = 256 << 20
-"""So large a volume of a cached job travels rounded. A smaller one would gain under a second."""
 _CONNECTIONS = 48
 """To the command, from all nodes together, unless there are more nodes. Each waits for an answer
 before it sends again, so one alone leaves a node's link idle for most of the time."""
@@ -44,15 +42,15 @@ def connections_of(node: Member, mesh: Mesh) -> int:
 class RelayedWriter:
     """A `Writer` on the command's machine."""
 
-    def __init__(self, commands: Commands, draft: Draft, connections: int, may_round: bool) -> None:
-        self._may_round = may_round
+    def __init__(self, commands: Commands, draft: Draft, connections: int, step: float) -> None:
+        self._step = step
         self._commands, self._draft, self.connections = commands, draft, connections
         self.served_by: set[Address] = set()
         self._blocks: list[tuple[int, int]] = []
 
     def write(self, block: writing.Block) -> None:
         request = asked.Write(self._draft, block.y0, block.z0)
-        payload = pack_voxels(block.values, self._may_round)
+        payload = pack_voxels(block.values, self._step)
         self.served_by.add(self._commands.ask(request, payload).command)
         self._blocks.append((block.y0, block.z0))
 
@@ -70,8 +68,8 @@ class Files(Link):
     ) -> None:
         super().__init__(job_records, secret, mesh)
         self._connections = connections_of(node, mesh)
-        is_large = 4 * math.prod(spec.volumes[0].shape) >= _ROUNDED_FROM_BYTES
-        self._may_round = is_large and spec.problem.tolerance is not None
+        self.step = 0.0
+        """To which voxels are rounded on their way to a command, unless it is 0."""
         self._latest: tuple[tuple[Address, ...], JobSpec] = (), spec
 
     def _on_new_command(self, orders: Orders) -> None:
@@ -142,7 +140,7 @@ class Files(Link):
                 return write_and_commit(writing.Writer(draft))
         while True:
             try:
-                relayed = RelayedWriter(self.commands, draft, self._connections, self._may_round)
+                relayed = RelayedWriter(self.commands, draft, self._connections, self.step)
                 write_and_commit(relayed)
             except NearhitError:
                 if not self._mesh.ended.is_set() and self._commands_lack(draft):

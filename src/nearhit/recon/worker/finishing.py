@@ -12,6 +12,7 @@ from nearhit.backends.host.backend import HostBackend
 from nearhit.backends.host.levelling import fit_levels
 from nearhit.cluster.handle import Cluster
 from nearhit.cluster.registry.base import RegistryUnavailable
+from nearhit.engine.density import high_density
 from nearhit.engine.tally import Tally
 from nearhit.errors import NearhitError
 from nearhit.jobs.team import Team
@@ -19,6 +20,7 @@ from nearhit.jobs.worker.commands import CommandGone
 from nearhit.jobs.worker.saving import Saving
 from nearhit.lamino.solver.levels import Levels
 from nearhit.recon.job.findings import Findings
+from nearhit.recon.job.packing import rounding_step
 from nearhit.recon.job.prepared import PreparedJob
 from nearhit.recon.job.relay import Files
 from nearhit.recon.job.run_report import RunReport
@@ -64,6 +66,8 @@ class Finishing:
             fit_levels(self.backend, prepared.problem, volume) if fits else None
             for volume in self.backend.volumes
         ]
+        if prepared.problem.tolerance is not None:
+            files.step = rounding_step(high_density(self.backend, mesh, self.backend.geometry))
         kind = PartsSink if prepared.spec.out_on_nodes else FileSink
         sink = kind(
             self.record, self.team, mesh, self.backend, files, self.findings, self._levels,
