@@ -16,8 +16,9 @@
 #endif
 
 #define PORT_NAME "nearhit.port"
-enum { PIECE = 128, MOST_CHUNKS = 14 }; /* of 128 bytes, in the spans of a piece */
-enum { MOMENTUM = 2 * PIECE };           /* from a piece's values to their momentum */
+enum { PIECE = 128, MOST_SPANS = 4 };
+enum { MOST_CHUNKS = 14 };     /* of 128 bytes, in the spans of a piece */
+enum { MOMENTUM = 2 * PIECE }; /* from a piece's values to their momentum */
 
 typedef struct {
     int64_t place;
@@ -35,7 +36,7 @@ typedef struct Port {
     int (*pass)(const struct Port *, Where, float *values);
     /* Gives the memory that `pass` will touch for so many pieces in a row, and the number of spans.
      * There are none only if the port lacks the place. */
-    int (*touches)(const struct Port *, Where, int pieces, Span spans[2]);
+    int (*touches)(const struct Port *, Where, int pieces, Span spans[MOST_SPANS]);
     Py_ssize_t places, rows, pieces;
     int takes_momentum; /* whether `pass` also reads a piece at `values + MOMENTUM` */
 } Port;

@@ -1,13 +1,20 @@
 """The codec for differences, and the table of entries."""
 
+import contextlib
+import itertools
+
 import numpy as np
 import pytest
 
 from nearhit.cache.local.codes import (
+    OWED,
     PIECE,
+    STEPPED_WIDTHS,
+    TREND,
     WHOLE,
     Codes,
     Damaged,
+    Repayment,
     Table,
     code_bytes,
     kept_bytes,
@@ -158,13 +165,31 @@ def test_what_an_owner_rounds_away_comes_with_its_later_answers(bits):
     wanted, result = np.zeros((2, 1, ROWS, 70))
     for seed in range(50):
         pass_rows(x := random(70, seed)[:1], given.writer(), write=False)
-        change, _ = owed.answer(triple, given, reply, *kept, fresh=not seed)
+        change, _ = owed.answer(triple, given, reply, *kept, not seed, Repayment())
         wanted, result = wanted + 3 * x, result + opened(reply)
         assert change == pytest.approx(9 * np.vdot(x, x), rel=1e-4)
         assert abs(result - wanted).max() <= 1.03 / 2**bits * abs(opened(reply)).max() * 8 / 7
     kept[0][1, 5] ^= 4
     with pytest.raises(Damaged, match="owner"):
-        owed.answer(triple, given, reply, *kept, fresh=False)
+        owed.answer(triple, given, reply, *kept, False, Repayment())
+
+
+def velocity_left_by_rounding(share, momentum=0.95):
+    """In steps: the errors of 60 answers' total, as a solver's momentum adds them up."""
+    given, reply = (Codes(new_codes(70, each).array[:1], 70, each) for each in (WHOLE, 8))
+    reply = reply._replace(units=np.ones(1, "f"))
+    kept = np.zeros((ROWS, owed.owed_bytes(70)), np.uint8), np.zeros(owed.notes_shape(ROWS))
+    same, error, velocity = owed.on_array(lambda _: None, random(70)[0]), 0, 0
+    for seed in range(60):
+        pass_rows(x := random(70, seed, 5)[:1], given.writer(), write=False)
+        owed.answer(same, given, reply, *kept, not seed, Repayment(share, momentum))
+        error = error + opened(reply) - x
+        velocity = momentum * velocity + error
+    return velocity.std()
+
+
+def test_answers_that_repay_their_debt_leave_only_the_last_rounding_in_the_momentum():
+    assert velocity_left_by_rounding(0) > 0.8 and velocity_left_by_rounding(1) < 0.32
 
 
 def test_an_adder_gives_a_transient_share_on_top_and_does_not_keep_it():
@@ -176,7 +201,7 @@ def test_an_adder_gives_a_transient_share_on_top_and_does_not_keep_it():
 
 def test_arrays_that_do_not_match_are_refused():
     x, codes, end = random(PIECE), new_codes(PIECE, 4), End(PIECE, 16)
-    update = end.table.update()
+    update, owing = end.table.update(), End(PIECE, OWED)
     for call in (
         lambda: codes._replace(bits=8).reader(),
         lambda: codes._replace(bits=1).reader(),
@@ -185,7 +210,9 @@ def test_arrays_that_do_not_match_are_refused():
         lambda: codes._replace(slots=codes.slots.astype(np.int64)).reader(),
         lambda: codes._replace(array=codes.array.repeat(2, 2)[..., ::2]).reader(),
         lambda: codes.reader(codes._replace(array=codes.array[:, 1:]).reader()),
-        lambda: update.answerer(end.kept, codes, np.zeros(ROWS)),
+        lambda: owing.table.update().answerer(owing.kept, codes, np.zeros(ROWS), Repayment()),
+        lambda: update.answerer(end.kept, codes, np.zeros((ROWS, 2)), Repayment()),
+        lambda: codes._replace(units=np.ones(PLACES, "f")).writer(),
         lambda: update.sender(end.kept[1:], codes),
         lambda: update.sender(end.kept[:, 1:], codes),
         lambda: update.adder(end.kept[..., 1:]),
@@ -206,28 +233,102 @@ def of_every_size():
     return (random(len(sizes)).clip(-2, 2) * sizes).astype(np.float32), np.float32([1, 3, 700])
 
 
-def test_with_units_a_piece_of_any_size_loses_under_one_unit_and_both_ends_agree():
+def test_with_units_a_piece_of_any_size_loses_half_a_unit_and_both_ends_agree():
     values, units = of_every_size()
     sender, codes = End(values.shape[2], WHOLE), new_codes(values.shape[2], 16)
     held = sender.send(values, codes._replace(units=units))
     assert np.array_equal(held, opened(codes))
     lost = np.abs(held - values).max(axis=(1, 2))
-    assert (0.3 * units < lost).all() and (lost < 0.8 * units).all()
+    assert (0.4 * units < lost).all() and (lost < 0.51 * units).all()
 
 
-@pytest.mark.parametrize("bits", WIDTHS[:-1])
-def test_codes_travel_without_their_slack_and_open_to_the_same_values(bits):
+def through_a_link(codes):
+    """Their squeezed bytes, which must give them back."""
+    squeezed, arrived = squeeze(codes.array, codes.bits), np.full_like(codes.array, 0x7F)
+    spread(squeezed, arrived, codes.bits)
+    assert np.array_equal(arrived, codes.array)
+    return squeezed
+
+
+@pytest.mark.parametrize("bits", STEPPED_WIDTHS)
+def test_squeezed_codes_come_back_as_they_were_or_not_at_all(bits):
     values, units = of_every_size()
-    sent, received = (new_codes(values.shape[2], bits) for _ in "ab")
-    pass_rows(values, sent.writer(), write=False)
-    assert np.array_equal(squeeze(sent.array, bits), sent.array.ravel())
+    sent = new_codes(values.shape[2], bits)
     pass_rows(values, sent._replace(units=units).writer(), write=False)
-    spread(squeezed := squeeze(sent.array, bits), received.array.reshape(-1), bits)
+    squeezed = through_a_link(sent)
     assert len(squeezed) < 0.7 * sent.array.nbytes
-    assert np.array_equal(opened(received), opened(sent))
-    for wrong in squeezed[:-1], np.r_[squeezed, squeezed[:2]]:
+    for wrong in *(squeezed[:end] for end in range(40)), squeezed[:-1], np.r_[squeezed, squeezed]:
         with pytest.raises(Damaged):
-            spread(wrong, received.array.reshape(-1), bits)
+            spread(wrong, sent.array.copy(), bits)
+
+
+@pytest.mark.parametrize("bits", STEPPED_WIDTHS)
+def test_any_bytes_can_be_squeezed_and_none_overrun_a_reader(bits):
+    codes, rng = new_codes(40 * PIECE, bits), np.random.default_rng(0)
+    for share in 0, 0.002, 0.02, 0.1, 0.5, 1:
+        for run in 1, 8, 16:  # of large integers side by side, among zeros
+            for values in rng.integers(256, size=codes.array.shape), 0x80, 0x7F, 0xF0, 0xFF:
+                chosen = (rng.random(codes.array.size // run + 1) < share).repeat(run)
+                codes.array[...] = values * chosen[: codes.array.size].reshape(codes.array.shape)
+                rubbish = rng.permutation(through_a_link(codes))
+                with contextlib.suppress(Damaged):
+                    spread(rubbish, codes.array, bits)
+
+
+@pytest.mark.parametrize("spread_in_steps", [0.7, 1, 1.5, 2, 3, 10, 25])
+def test_squeezed_codes_are_within_a_third_of_a_bit_of_their_entropy(spread_in_steps):
+    values, codes = random(50 * PIECE, scale=spread_in_steps), new_codes(50 * PIECE, 8)
+    pass_rows(values, codes._replace(units=np.ones(PLACES, "f")).writer(), write=False)
+    shares = np.unique(np.rint(values), return_counts=True)[1] / values.size
+    assert 8 * len(through_a_link(codes)) / values.size < 0.33 - shares @ np.log2(shares)
+
+
+class Link:
+    """Two ends that keep a trend of the changes."""
+
+    def __init__(self, bits=8, width=2 * PIECE):
+        self.codes = new_codes(width, bits)._replace(units=np.full(PLACES, 0.01, "f"))
+        self.writer, self.reader = End(width, TREND), End(width, TREND)
+
+    def carry(self, change):
+        """What the writer takes to have been sent, and what is read."""
+        factors, ends = np.float32([[0.97, 0.95, 0.9]] * PLACES), []
+        for end in self.writer, self.reader:
+            end.update = end.table.update()
+            ends.append(self.codes._replace(trend=end.update.trend(end.kept, factors, (0, 0))))
+        pass_rows(sent := change.copy(), ends[0].writer(), write=True)
+        return sent, opened(ends[1])
+
+
+@pytest.mark.parametrize("bits", STEPPED_WIDTHS)
+def test_a_trend_shortens_the_codes_of_steady_changes_and_costs_no_accuracy(bits):
+    link, steady, lengths = Link(bits), random(2 * PIECE, scale=0.2), []
+    for seed in range(8):
+        sent, read = link.carry(change := steady + random(2 * PIECE, seed + 2, 0.003))
+        assert np.array_equal(sent, read) and abs(read - change).max() < 0.0052
+        assert np.array_equal(link.writer.kept, link.reader.kept)
+        lengths.append(len(through_a_link(link.codes)))
+    assert lengths[-1] < 0.5 * lengths[0]
+
+
+def test_a_writer_does_without_a_damaged_trend_and_a_reader_notes_one():
+    link, change = Link(), random(2 * PIECE, scale=0.2)
+    link.carry(change)
+    link.writer.kept[1, 2, 5] ^= 64
+    sent, read = link.carry(change)
+    assert np.array_equal(sent, read) and not link.reader.update.damaged.any()
+    assert np.array_equal(link.writer.kept, link.reader.kept)
+    link.reader.kept[2, 0, 130] ^= 1
+    link.carry(change)
+    assert link.reader.update.damaged.tolist() == [False, False, True]
+
+
+def test_like_errors_in_two_parts_of_a_piece_do_not_cancel():
+    end, x = End(PIECE, WHOLE), random(PIECE)
+    for first, second in itertools.combinations(range(0, 4 * PIECE, 32), 2):
+        pass_rows(x, end.table.update(fresh=True).adder(end.kept), write=False)
+        end.kept[1, 2, [first, second]] ^= 1
+        assert not end.table.is_sound(end.kept, 0)
 
 
 @pytest.mark.parametrize("value", [np.nan, np.inf])

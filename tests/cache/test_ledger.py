@@ -3,7 +3,16 @@
 import numpy as np
 import pytest
 
-from nearhit.cache.local.codes import LEDGER, WHOLE, Codes, Table, code_bytes, pass_rows, slots_of
+from nearhit.cache.local.codes import (
+    LEDGER,
+    WHOLE,
+    Codes,
+    Table,
+    code_bytes,
+    kept_bytes,
+    pass_rows,
+    slots_of,
+)
 from nearhit.cache.turns.ledger import TRANSIENT, KeyLedger, Momenta, Turn
 from nearhit.lamino.operators.planes import piece_width
 from nearhit.lamino.operators.realdft import RealDft
@@ -37,10 +46,10 @@ def turns():
     random, every = np.random.default_rng(1), np.arange(PLANES)
     has_rested = leads = np.zeros(PLANES, bool)
     for iteration in range(1, 1000):
-        rests = leads & (random.random(PLANES) < 0.8)
+        has_led, rests = leads, leads & (random.random(PLANES) < 0.8)
         leads = ((every + iteration) % 2 == 0) & (random.random(PLANES) < 0.8) & (iteration > 2)
         transient = TRANSIENT * (iteration > 2)
-        yield Turn(rests, leads, has_rested, Momenta.at(iteration, momentum), transient)
+        yield Turn(rests, leads, has_rested, has_led, Momenta.at(iteration, momentum), transient)
         has_rested = rests
 
 
@@ -61,7 +70,8 @@ class Native:
 
     def settle(self, turn, state, packed=False):
         missed = np.flatnonzero(~turn.rests)
-        codes, self.update = new_codes(missed, self.bits), self.table.update(missed)
+        codes = new_codes(missed, self.bits)
+        self.update = self.table.update(missed, with_dues=turn.keeps_dues[missed])
         kept, has_push = self.kept[missed] if packed else self.kept, turn.needs_push.any()
         port = self.update.payer(kept, codes, turn.terms(), has_push, packed=packed)
         self.z.forward(state, missed, port)
@@ -109,13 +119,26 @@ def test_a_packed_ledger_holds_the_bytes_of_a_whole_one():
     assert np.array_equal(whole.kept, packed.kept)
 
 
-@pytest.mark.parametrize("byte", [0, 300, 520, 700, 770, 773, 779])
+def one_turn(leads):
+    none = np.zeros(PLANES, bool)
+    return Turn(none, none | leads, none, none, Momenta.at(9, momentum), TRANSIENT)
+
+
+@pytest.mark.parametrize("byte", [0, 300, 513, 1547, 1548, 1700, 1805, 1809, 1813, 2339])
 def test_damage_to_any_part_of_a_ledger_is_noticed(byte):
-    native, coming = Native(TRANSFORMS["plain"]), zip(states(3), turns(), strict=False)
-    for (iteration, state), turn in coming:
+    native = Native(TRANSFORMS["plain"])
+    for iteration, state in states(3):
         native.kept[3, 1, byte] ^= 4 * (iteration == 2)
-        native.settle(turn, state)
+        native.settle(one_turn(leads=True), state)
     assert np.flatnonzero(native.update.damaged).tolist() == [3]
+
+
+def test_a_plane_that_takes_no_turns_touches_only_its_entry():
+    native = Native(TRANSFORMS["plain"], 8)
+    for _, state in states(4):
+        native.settle(one_turn(leads=np.arange(PLANES) == 3), state)
+    dues = native.kept[..., kept_bytes(WIDTH, WHOLE) :]
+    assert np.flatnonzero((dues != 0x7F).any(axis=(1, 2))).tolist() == [3]
 
 
 def test_a_ledger_that_takes_the_momentum_refuses_rows_without_a_volume():

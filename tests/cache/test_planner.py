@@ -165,7 +165,7 @@ def test_an_undamped_solve_rounds_finely_and_often_starts_afresh(early):
 
 @pytest.mark.parametrize("links", [False, True])
 def test_only_planes_that_cross_links_are_rounded_part_by_part(links):
-    assert (planned(steady, 0.1, False, links=links)[0][30].plans[0].errors is not None) == links
+    assert (planned(steady, 0.1, False, links=links)[0][30].plans[0].stepped is not None) == links
 
 
 @both_routes

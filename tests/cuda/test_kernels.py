@@ -105,8 +105,8 @@ def some_steps(kind, g):
 def test_steps_are_the_cpus(g):
     found, expected = some_steps(on_card(), g), some_steps(CpuBackend, g)
     assert np.allclose(found["sums"], expected["sums"], rtol=1e-4)
-    for name in expected:  # the two round a ledger's debt differently, which shows in one answer
-        assert distance(found[name], expected[name]) < (3e-3 if name == "answers" else 2e-4), name
+    for name in expected:
+        assert distance(found[name], expected[name]) < 2e-4, name
 
 
 def test_a_wide_plane_is_convolved_as_on_the_cpu(card):

@@ -27,6 +27,7 @@ DATA = np.random.default_rng(0).normal(size=(N, NZ, N)).astype(np.float32)
 PLANES = np.random.default_rng(1).normal(0, 0.01, (GEOMETRY.planes, N, 2, N)).astype(np.float32)
 SKETCH = Sketch(5)
 CUTS = (2, 4, 20)
+UNROUNDED, FINE, COARSE = 0.0, 2**-15, 2**-9
 
 
 class Node:
@@ -48,7 +49,7 @@ class Node:
     def timed(self, _):
         return nullcontext()
 
-    def step(self, number, bits):
+    def step(self, number, unit):
         table = Table(self.state.shape[0], N, WHOLE)
         kept, update = np.zeros((self.state.shape[0], NZ, table.row_bytes), "u1"), table.update()
 
@@ -59,7 +60,7 @@ class Node:
         gradient = Gradient(bands, towards, kept, lambda rows, at: update.adder(rows, (at, 0)))
         self.unfinished = list(range(len(self.cuts)))
         self.keys = np.zeros((NZ, SKETCH.size), np.float32)
-        self.halos.begin(bits)
+        self.halos.begin(unit)
         sums = self.fista.step(number, gradient, 1, self.halos, self)
         self.halos.end()
         assert self.unfinished == []
@@ -72,17 +73,17 @@ class Node:
         assert band.number == self.unfinished.pop(0)
 
 
-def solved(bits, cuts=CUTS, band=1000, upset=lambda *_: None):
-    """The state's arrays, its volume, the last sums, and the bytes sent. `bits` is by step."""
+def solved(units, cuts=CUTS, band=1000, upset=lambda *_: None):
+    """The state's arrays, its volume, the last sums, and the bytes sent. `units` is by step."""
     spans = [slice(*ends) for ends in pairwise((0, *cuts, N))]
 
     def task(mesh):
         with ThreadPoolExecutor(3 - (mesh.rank + band) % 3) as pool:
             node = Node(mesh, spans[mesh.rank], band, pool)
             try:
-                for step, width in enumerate(bits):
+                for step, unit in enumerate(units):
                     upset(step, mesh.rank, node)
-                    sums = node.step(step, width)
+                    sums = node.step(step, unit)
             except (Damaged, MeshBroken) as error:
                 mesh.end(str(error))
                 return error
@@ -110,33 +111,33 @@ def worst_row(volume, exact):
 @pytest.mark.parametrize("cuts", [(), (20,), (1, 2, 4, 7, 11, 39)])
 @pytest.mark.parametrize("band", [1, 2, 7, 1000])
 def test_the_state_and_its_keys_are_the_same_however_the_rows_are_split(cuts, band, each_width):
-    expected, _, sums, _ = solved([WHOLE] * 4, ())
-    found, _, split_sums, _ = solved([WHOLE] * 4, cuts, band)
+    expected, _, sums, _ = solved([UNROUNDED] * 4, ())
+    found, _, split_sums, _ = solved([UNROUNDED] * 4, cuts, band)
     assert all(part.any() for part in expected)
     for whole, joined in zip(expected, found, strict=True):
         np.testing.assert_array_equal(joined, whole)
     np.testing.assert_allclose(split_sums, sums, rtol=1e-9)
 
 
-@pytest.mark.parametrize("bits", [8, 16])
-def test_each_width_saves_its_bytes_and_keeps_every_row_close(bits):
-    _, exact, _, whole = solved([WHOLE] * STEPS)
-    _, volume, _, sent = solved([bits] * STEPS)
+@pytest.mark.parametrize(("unit", "bits"), [(COARSE, 8), (FINE, 16)])
+def test_each_unit_saves_its_bytes_and_keeps_every_row_close(unit, bits):
+    _, exact, _, whole = solved([UNROUNDED] * STEPS)
+    _, volume, _, sent = solved([unit] * STEPS)
     # The dual's own rounding, to 16 bits, makes any difference as large as its unit.
     assert 0 < worst_row(volume, exact) <= (2**-8 if bits == 8 else 1e-4)
     assert sent <= whole * (1.001 * code_bytes(N, bits) / (4 * N) + 0.001)
 
 
 def test_rounding_does_not_depend_on_bands_or_threads(each_width):
-    expected = solved([8] * STEPS)[0]
+    expected = solved([COARSE] * STEPS)[0]
     for band in 1, 5:
-        for whole, found in zip(expected, solved([8] * STEPS, band=band)[0], strict=True):
+        for whole, found in zip(expected, solved([COARSE] * STEPS, band=band)[0], strict=True):
             np.testing.assert_array_equal(found, whole)
 
 
-def test_the_width_may_change_and_rounding_may_stop():
-    volume = solved([32, 16, 8, 32, 8, 32, 32, 16, 8, 8, 16, 8])[1]
-    assert 0 < worst_row(volume, solved([WHOLE] * STEPS)[1]) < 2**-8
+def test_the_unit_may_change_and_rounding_may_stop():
+    volume = solved([0, FINE, COARSE, 0, COARSE, 0, 0, FINE, COARSE, COARSE, FINE, COARSE])[1]
+    assert 0 < worst_row(volume, solved([UNROUNDED] * STEPS)[1]) < 2**-8
 
 
 def test_new_halos_take_up_a_solve_in_its_middle():
@@ -144,7 +145,7 @@ def test_new_halos_take_up_a_solve_in_its_middle():
         if step == 3:
             node.halos = Halos(node.halos._mesh, node.couriers, node.fista)
 
-    found, expected = (solved([WHOLE] * 6, upset=u)[1] for u in (again, lambda *_: None))
+    found, expected = (solved([UNROUNDED] * 6, upset=u)[1] for u in (again, lambda *_: None))
     np.testing.assert_array_equal(found, expected)
 
 
@@ -156,4 +157,4 @@ def test_a_damaged_row_is_never_used(side, which):
             getattr(node.halos, which)[side].kept[0, 3, 0] ^= 1
 
     with pytest.raises(Damaged, match="boundary row"):
-        solved([8] * 4, upset=damage)
+        solved([COARSE] * 4, upset=damage)

@@ -11,7 +11,8 @@ import pytest
 
 from benchmarks.reuse.trials import Case, Trial
 from nearhit.backends.cpu.misses import Misses, NearMisses
-from nearhit.cache.local.codes import LEDGER, PIECE, Damaged, Table, kept_bytes, pass_rows
+from nearhit.backends.cpu.trends import ANSWERS, INPUTS
+from nearhit.cache.local.codes import PIECE, WHOLE, Damaged, Table, kept_bytes, pass_rows
 from nearhit.cache.policy.rounding import Bits
 from nearhit.cache.turns.planner import Planner
 from nearhit.engine import reuse
@@ -102,7 +103,8 @@ def entries_of(passes):
     """This node's rows of the planes that the results are for."""
     entries, rows = passes.entries, []
     for band in entries.held_rows.bands(read=True, write=False):
-        pieces = band.reshape(*band.shape[:2], -1, kept_bytes(PIECE, LEDGER))[..., : 4 * PIECE]
+        band = band[..., : kept_bytes(entries.width, WHOLE)]
+        pieces = band.reshape(*band.shape[:2], -1, kept_bytes(PIECE, WHOLE))[..., : 4 * PIECE]
         rows.append(pieces.copy().view(np.float32).reshape(*band.shape[:2], -1))
     return np.concatenate(rows, 1)
 
@@ -231,7 +233,7 @@ def test_a_damaged_entry_is_computed_again(where, bits, what, way, caplog):
             solve.entries.gradient_rows[5, 2, where] ^= bits
         if what in ("input", "debt"):
             for band in solve.entries.held_rows.bands(read=True, write=True):
-                band[:, 0, 4 * PIECE * (what == "debt") :][:, where] ^= bits
+                band[:, 0, kept_bytes(PIECE, WHOLE) * (what == "debt") :][:, where] ^= bits
         for owed in solve.entries.owed.values() if what == "owner" else ():
             owed[5, where] ^= bits
 
@@ -241,6 +243,25 @@ def test_a_damaged_entry_is_computed_again(where, bits, what, way, caplog):
     assert caplog.text.count("did not match its checksum") == 3  # once on each node
     assert len(tally.hits) == USUAL.iterations and "1" in "".join(tally.hits[-5:])
     assert tally.near_misses <= tally.lookups - tally.hits_local
+
+
+@pytest.mark.parametrize("end", ["held", "owned"])
+@pytest.mark.parametrize("direction", [INPUTS, ANSWERS])
+def test_a_damaged_trend_is_mended_by_a_sender_and_stops_a_receiver(end, direction):
+    def damage(engine, iteration):
+        if (iteration, engine.team.rank) == (15, 1):
+            (solve := engine.solves[0].passes).drain()
+            planes = getattr(solve.entries.trends, end)[direction]
+            for plane in planes if end == "held" else planes.values():
+                plane[3, :PIECE] ^= 0x7F
+
+    trial = trial_of(USUAL)
+    if (end == "held") != (direction == INPUTS):
+        with pytest.raises((Damaged, MeshBroken), match=r"trend.* did not match its checksum"):
+            on_team(trial, "streamed", each=damage)
+    else:
+        found, sound = (on_team(trial, "streamed", each=each).volumes[0] for each in (damage, None))
+        assert distance(found, exact(trial)) < 1.2 * distance(sound, exact(trial))
 
 
 def test_damage_between_the_check_and_the_step_is_not_built_on_either(monkeypatch):

@@ -277,10 +277,10 @@ def _act_wide(note):
     @on_import("nearhit.backends.cpu.halos")
     def _(module):
         @around(module.Halos, "begin")
-        def _(begin, self, bits):
-            if bits != module.WHOLE:
+        def _(begin, self, unit):
+            if unit:
                 took("rounded halos")
-            begin(self, bits)
+            begin(self, unit)
 
     @on_import("nearhit.engine.store")
     def _(module):

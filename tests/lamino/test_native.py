@@ -278,7 +278,7 @@ def test_threads_that_share_a_plane_give_the_bits_of_one(n, is_change):
         reply = one_of(new_codes(geometry, 6, np.array([0])), 0)
         kept = np.zeros((n, owed.owed_bytes(codes.width)), "u1"), np.zeros(owed.notes_shape(n))
         convolve = partial(operator.convolve, kernel, pool=pool, is_change=is_change)
-        owed.answer(lambda *ports: convolve(ports), codes, reply, *kept, True)
+        owed.answer(lambda *ports: convolve(ports), codes, reply, *kept, True, owed.Repayment())
         operator.apply(kernel, whole := volume.copy(), pool, is_change)
         return [each.tobytes() for each in (whole, reply.array, *kept)]
 

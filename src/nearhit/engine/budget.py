@@ -76,6 +76,8 @@ class Budget:
     """For an iteration's stacked planes."""
     streams: int = 0
     """For its streamed planes."""
+    has_trends: bool = True
+    """Whether there is room for those of planes that cross links, unless the state is offloaded."""
     snapshot: int = 0
     """For a save's copy of the state. Without it the solver waits for a write to its own disk."""
     roomy: bool = False

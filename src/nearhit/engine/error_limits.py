@@ -19,7 +19,10 @@ from nearhit.lamino.geometry import Geometry, is_full_turn
 from nearhit.lamino.solver.survey import DEFAULT_TV_WEIGHT, Survey
 
 _DETAIL = 0.001
-"""Of the densest shade: the attenuation of which errors may be a small share, in any scan."""
+"""Of the volume's high density: that of which rounding may lose a small share, in any scan."""
+_DENSITIES = (0.25, 3.5)
+"""The limits on that density, over the mean along the densest ray. A sparse sample's is that of
+air. One with a small share of the detail, such as markers leave, gets at most that mean."""
 _FINE_TOLERANCE, _FINEST_ROUNDING = 0.01, 1 / 32
 """Under this tolerance the detail shrinks in proportion, down to that share."""
 NO_HITS_TOLERANCE = 1e-5  # only identical inputs are within it
@@ -38,7 +41,6 @@ _LIGHTEST_BODY, _IN_A_HIDDEN_BODY = 3e-5, 0.15
 """A body around markers is taken to be there, unless it must be under that share of the densest
 shade; and the share of the detail for it."""
 _LEVEL = math.radians(5)  # a smaller tilt counts as none
-_USUAL_WAVES, _SOFTEST = 7.0, 2.0
 _STIFF_WAVES = 5.0
 """Planes with fewer waves across the slab never rest. Their turns would ring."""
 _STIFF_SHARE = 0.33
@@ -93,17 +95,26 @@ def detail_for_hits(problem: Problem, survey: Survey, tv_weight: float) -> float
 
 
 def allowance(problem: Problem, survey: Survey, tv_weight: float) -> Allowance:
-    """For the planes of one solve. No tolerance makes it larger."""
-    g, is_tilted = problem.geometry, not is_level(problem.geometry)
+    """For the planes of one solve, before its volume shows anything."""
+    g = problem.geometry
+    return Allowance(
+        detail_for_rounding(problem, survey, tv_weight, 0.0),
+        damping=_damping(tv_weight),
+        is_blind=not is_level(g) or _lacks_views(g),
+    )
+
+
+def detail_for_rounding(
+    problem: Problem, survey: Survey, tv_weight: float, density: float
+) -> float:
+    """The `detail` of that allowance, in a volume of this high density. No tolerance raises it."""
+    g = problem.geometry
     fineness = min(max((problem.tolerance or 0.0) / _FINE_TOLERANCE, _FINEST_ROUNDING), 1.0)
     share = share_of_detail(g, survey, problem.iterations, tv_weight)
-    shade = _DETAIL * fineness * share * survey.shades.densest
-    return Allowance(
-        shade / _longest_ray(g) * math.sqrt(g.n**2 * g.nz * math.cos(g.tilt) / g.convolved_planes),
-        damping=_damping(tv_weight),
-        is_blind=is_tilted or _lacks_views(g),
-        softness=_softness(g) if is_tilted else 1.0,
-    )
+    along_ray, (least, most) = survey.shades.densest / _longest_ray(g), _DENSITIES
+    density = min(max(density, least * along_ray), max(most * share, 1) * along_ray)
+    values = g.n**2 * g.nz * math.cos(g.tilt) / g.convolved_planes
+    return _DETAIL * fineness * share * density * math.sqrt(values)
 
 
 def share_of_detail(geometry: Geometry, survey: Survey, iterations: int, tv_weight: float) -> float:
@@ -159,12 +170,6 @@ def _longest_ray(geometry: Geometry) -> float:
 def _waves(geometry: Geometry) -> np.ndarray:
     """Each plane's, across the slab."""
     return np.arange(geometry.convolved_planes) * geometry.nz / geometry.convolved_period
-
-
-def _softness(geometry: Geometry) -> np.ndarray:
-    """Under a tilt, planes with more waves are less stiff, and their errors average out over a
-    feature."""
-    return np.minimum(np.sqrt((1 + _waves(geometry)) / _USUAL_WAVES), _SOFTEST)
 
 
 def _lacks_views(geometry: Geometry) -> bool:

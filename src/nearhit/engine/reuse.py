@@ -6,6 +6,7 @@ get the misses' answers -> agree that no entry is damaged -> step, and send the 
 
 import logging
 import math
+from functools import partial
 
 import numpy as np
 
@@ -41,16 +42,21 @@ class CachedSolve:
         self.passes = passes = backend.cached(number, step)
         self._gate = error_limits.gate(problem, survey, weight)
         self._detail = error_limits.detail_for_hits(problem, survey, weight)
+        self._allowance = error_limits.allowance(problem, survey, weight) if passes.rounds else None
+        self._detail_for_rounding = partial(
+            error_limits.detail_for_rounding, problem, survey, weight
+        )
         self.planner = Planner(
             self._gate,
             problem.tolerance,
             momentum,
             norm=backend.lipschitz * math.cos(g.tilt),
-            allowance=error_limits.allowance(problem, survey, weight) if passes.rounds else None,
+            allowance=self._allowance,
             cross_links=passes.crosses_links,
         )
         self._team, self._timer, self._planes = team, backend.timer, g.convolved_planes
-        self._backend, self._geometry, self._has_density = backend, g, False
+        self._backend, self._geometry = backend, g
+        self._density_due = 2  # iterations
         self._more: Plan | None = None  # what the true keys add to the early plan
         self._early: Plan | None = None  # for the coming step; the last step was given it
         self._steps = self._steps_from_zero = self._near_misses = 0
@@ -74,10 +80,7 @@ class CachedSolve:
         """Decide the next hits from the keys summed over all nodes, after `done` steps."""
         if done == iterations:
             return
-        if not self._has_density and self._gate.is_open(Moment(done, iterations - done - 1), 1):
-            self._has_density = True
-            density = high_density(self._backend, self._team, self._geometry)
-            self._gate.detail = self._detail * density
+        self._follow_density(Moment(done, iterations - done - 1))
         with self._timer.timed("cache"):
             early = self.passes.sends_early and done + 1 < iterations
             self._more = self.planner.judge(total, done, early, iterations - done - 1)
@@ -113,6 +116,16 @@ class CachedSolve:
     def audits(self) -> list[tuple[int, float]]:
         """As in `Tally`."""
         return [(done + 1, change) for done, change in self.planner.audits]
+
+    def _follow_density(self, at: Moment) -> None:
+        """Measure the volume's high density after ever longer gaps, if anything depends on it."""
+        if at.iteration < self._density_due or not (self._allowance or self._gate.is_open(at, 1)):
+            return
+        self._density_due = 4 * at.iteration
+        density = high_density(self._backend, self._team, self._geometry)
+        self._gate.detail = self._detail * density
+        if self._allowance:
+            self._allowance.detail = self._detail_for_rounding(density)
 
     def _compute_misses(self) -> list[Plan]:
         """Returns this step's plans, once their answers are here."""

@@ -12,6 +12,7 @@ from functools import partial
 
 import numpy as np
 
+from nearhit.backends.cpu.trends import Trends
 from nearhit.backends.host.arrays import SolveArrays
 from nearhit.backends.host.node_planes import NodePlanes
 from nearhit.backends.host.node_rows import NodeRows
@@ -34,12 +35,12 @@ class Entries:
         self.notes = planes.exchange.table(declared.notes, ANY_ROOM)
         self.gradient = Table(length(local.rows), g.n, WHOLE)
         self.gradient_rows = local.allocate(declared.gradient)
-        self.held, block = (
-            Table(g.convolved_planes, self.width, LEDGER),
-            local.store.budget.held_block,
-        )
+        self.held = Table(g.convolved_planes, self.width, LEDGER)
+        block = local.store.budget.held_block
         self.held_rows = local.arrays.allocate_banded(declared.held, local.cuts, block)
         self.owed = planes.exchange.table(declared.owed) if rounds else {}
+        has_room = local.store.budget.has_trends and not local.store.is_on_disk
+        self.trends = Trends(local, planes) if planes.is_streaming and has_room else None
         self.met_damage = False
         """Whether this node has, in any entry, since the last fresh start."""
         self.held_rows.forgive(note := self._noting())

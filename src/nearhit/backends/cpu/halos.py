@@ -1,38 +1,82 @@
 """Swapping boundary rows with the two neighbouring nodes, for TV.
 
-With the cache, a row travels as a few bits of difference from the last one. Both nodes add the same
-differences to their copies of it, and both use the sum in place of the row. So they agree on TV
-across their boundary, and what rounding leaves out is part of the next difference.
+With the cache, a row travels as stepped codes of its difference from the last one. Both nodes add
+the same differences to their copies of it, and both use the sum in place of the row. So they agree
+on TV across their boundary, and what rounding leaves out is part of the next difference.
 """
 
+import math
 from concurrent.futures import Executor, Future
 
 import numpy as np
 
 from nearhit.backends.cpu.fista import AFTER, BEFORE, Fista
 from nearhit.backends.host.state import State, in_memory
-from nearhit.cache.local.codes import WHOLE, Codes, Table, code_bytes, pass_rows
+from nearhit.cache.local.codes import (
+    TREND,
+    WHOLE,
+    Codes,
+    Table,
+    Update,
+    code_bytes,
+    pass_rows,
+    spread,
+    squeeze,
+)
+from nearhit.cache.turns.planner import Plan
+from nearhit.lamino.geometry import Geometry
 from nearhit.lamino.scratch import scratch
 from nearhit.team.mesh import Mesh
 
-_WIDTHS, _EXTRA_BITS = (8, 10, 12, 16), 3
+_ROOM = 16  # bits
+_TREND_FACTORS = np.array([[0.95, 0.95, 0.8]], np.float32)
+_SHARE_OF_ERROR = 0.12
+"""Of what the answers' rounding adds to each voxel. A halo's errors all fall on two rows, and with
+as much they show as a seam. See journal/decisions/iteration/stepped-codes.md."""
 
 
-def halo_bits(plane_bits: int) -> int:
-    """A halo's errors all fall on two rows. With only the planes' bits they show as a seam.
-
-    See journal/decisions/iteration/on-many-machines.md.
-    """
-    enough = (bits for bits in _WIDTHS if bits >= plane_bits + _EXTRA_BITS)
-    return next(enough, WHOLE)
+def halo_unit(plans: list[Plan], geometry: Geometry) -> float:
+    """The step for the boundary rows of an iteration with these plans. Zero keeps them whole."""
+    errors = [plan.errors[1] for plan in plans if plan.errors is not None]
+    voxels = geometry.n**2 * geometry.nz
+    return _SHARE_OF_ERROR * math.sqrt(12 * np.sum(errors[0] ** 2) / voxels) if errors else 0.0
 
 
 class _HeldRow:
-    """One row `[1, z, x]` that two nodes hold alike."""
+    """One row `[1, z, x]` that two nodes hold alike, with the trend of its changes."""
 
     def __init__(self, state: State) -> None:
-        self.table = Table(1, state.shape[2], WHOLE)
-        self.kept = np.empty((1, state.shape[1], self.table.row_bytes), np.uint8)
+        _, nz, self._width = state.shape
+        self._tables = Table(1, self._width, WHOLE), Table(1, self._width, TREND)
+        self.kept, self.trend = (np.empty((1, nz, each.row_bytes), "u1") for each in self._tables)
+
+    def send(self, row: np.ndarray, unit: float) -> np.ndarray:
+        """Also changes the row to what the other node will have."""
+        codes, update, _ = self._begin(unit)
+        pass_rows(row, update.sender(self.kept, codes), write=True)
+        update.check("a boundary row")
+        return codes.array if codes.bits == WHOLE else squeeze([codes.array], codes.bits)
+
+    def take(self, message: np.ndarray, unit: float, row: np.ndarray) -> None:
+        codes, update, trend = self._begin(unit)
+        if codes.bits == WHOLE:
+            codes.array.reshape(-1)[:] = message
+        else:
+            spread(message, codes.array, codes.bits)
+        pass_rows(row, codes.reader(), update.adder(self.kept), write=True)
+        for each in filter(None, (update, trend)):
+            each.check("a boundary row")
+
+    def _begin(self, unit: float) -> tuple[Codes, Update, Update | None]:
+        """The first difference is the whole row, which no room for steps would hold."""
+        rows, trends = self._tables
+        bits = _ROOM if rows.versions.any() else WHOLE
+        array = np.empty((*self.kept.shape[:2], code_bytes(self._width, bits)), np.uint8)
+        if bits == WHOLE:
+            return Codes(array, self._width, bits), rows.update(), None
+        units, update = np.array([unit], np.float32), trends.update()
+        trend = update.trend(self.trend, _TREND_FACTORS, (0, 0))
+        return Codes(array, self._width, bits, units=units, trend=trend), rows.update(), update
 
 
 class Halos:
@@ -46,9 +90,9 @@ class Halos:
         self._sending: list[Future[None]] = []
         self._copy_dual()
 
-    def begin(self, bits: int) -> None:
-        """Collective. Before each step."""
-        self._tag, self._bits = ("halo", self._mesh.next_call(), 0), bits
+    def begin(self, unit: float) -> None:
+        """Collective. Before each step, whose rows are rounded to this `unit`, unless it is 0."""
+        self._tag, self._unit = ("halo", self._mesh.next_call(), 0), unit
         shape = 1, *self._solve.state.shape[1:]
         self._rows = {
             side: self._couriers.submit(self._take, side, scratch(f"halo{side}", shape))
@@ -56,13 +100,7 @@ class Halos:
         }
 
     def send(self, side: int, row: np.ndarray) -> None:
-        message = row
-        if self._bits != WHOLE:
-            held, n = self._own[side], row.shape[2]
-            message = np.empty((*row.shape[:2], code_bytes(n, self._bits)), np.uint8)
-            update = held.table.update()
-            pass_rows(row, update.sender(held.kept, Codes(message, n, self._bits)), write=True)
-            update.check("a boundary row")
+        message = self._own[side].send(row, self._unit) if self._unit else row
         self._sending.append(self._mesh.post(self._mesh.rank + side, self._tag, message))
 
     def receive(self, side: int) -> np.ndarray:
@@ -75,13 +113,9 @@ class Halos:
 
     def _take(self, side: int, row: np.ndarray) -> np.ndarray:
         message = self._mesh.receive(self._mesh.rank + side, self._tag)
-        if self._bits == WHOLE:
+        if not self._unit:
             return message.view(np.float32).reshape(row.shape)
-        held, codes = self._other[side], message.reshape(*row.shape[:2], -1)
-        update = held.table.update()
-        reader = Codes(codes, row.shape[2], self._bits).reader()
-        pass_rows(row, reader, update.adder(held.kept), write=True)
-        update.check("a boundary row")
+        self._other[side].take(message, self._unit, row)
         return row
 
     def _copy_dual(self) -> None:

@@ -20,7 +20,6 @@ from nearhit.backends.cpu.tv import Descent
 from nearhit.backends.host.arrays import SolveArrays
 from nearhit.backends.host.node_planes import NodePlanes
 from nearhit.backends.host.node_rows import NodeRows
-from nearhit.cache.local.codes import WHOLE
 from nearhit.engine.backend import Sums
 from nearhit.lamino.operators.realdft import LEAST_HALF_WIDTH, HalfPlanes, half_port
 
@@ -48,7 +47,7 @@ class Incremental:
         gradient = Gradient(
             partial(results_of, self._local, used), data_term, descent=self._descent
         )
-        return stepper.step(done, shortening, gradient, WHOLE, None)
+        return stepper.step(done, shortening, gradient, 0.0, None)
 
     def _compute(self, misses: Misses) -> None:
         self._stepper.await_turn()
@@ -67,7 +66,7 @@ class _Step(Misses):
         self._going = np.full(len(self.planes), gain)
         self._coming = np.where(self.planes < stiff, 1, self._norm) / (gain * descent.scale)
 
-    def results(self, block: np.ndarray, earlier: Any) -> HalfPlanes:
+    def results(self, rows: slice, block: np.ndarray, earlier: Any) -> HalfPlanes:
         return HalfPlanes(block, self._stiff, self._coming)
 
     def _make(

@@ -23,6 +23,7 @@ import numpy as np
 
 from nearhit.backends.cpu.entries import Entries
 from nearhit.backends.cpu.stream_room import Limits, StreamRoom
+from nearhit.backends.cpu.trends import ANSWERS, INPUTS, Guesses
 from nearhit.backends.host.node_planes import NodePlanes
 from nearhit.backends.host.node_rows import NodeRows
 from nearhit.cache.local.codes import Codes, Damaged, Port, code_bytes, slots_of, spread, squeeze
@@ -171,9 +172,12 @@ class Misses:
         self.exchange()
         return self.answers
 
-    def results(self, block: np.ndarray, earlier: Any) -> Any:
-        """What the z transform takes, given this band of the `answers`."""
+    def results(self, rows: slice, block: np.ndarray, earlier: Any) -> Any:
+        """What the z transform takes, given these rows of the `answers`."""
         return block
+
+    def check(self) -> None:
+        """Raises `Damaged` if the `results` were wrong."""
 
     def _size_of(self, layout: Layout) -> int:
         row = int(np.prod(layout.tail)) * np.dtype(layout.dtype).itemsize
@@ -220,7 +224,13 @@ class NearMisses(Misses):
         # An offloaded solve's answers must fit their inputs' place, should it have to stack them.
         self._use_bits(Bits(max(out, back) if local.store.is_on_disk else out, back))
         self._slots = slots_of(plan.missed, local.geometry.convolved_planes)
-        self._update = entries.held.update(plan.missed, plan.fresh)
+        with_dues = plan.turn.keeps_dues[plan.missed]
+        self._update = entries.held.update(plan.missed, plan.fresh, with_dues)
+        self._turn, self._guesses = plan.turn, None
+        if entries.trends and plan.fresh:
+            entries.trends.forget()
+        if entries.trends and plan.stepped is not None:
+            self._guesses = Guesses(entries.trends, plan)
         self.squares = np.zeros((2, local.geometry.convolved_planes))
         """Of each answer that this node has made, and of its result."""
         self.when_busy: list[Callable[[], None]] = []
@@ -240,8 +250,15 @@ class NearMisses(Misses):
             self._use_bits(Bits(bits, bits))
         super().begin_stack(room)
 
-    def results(self, block: np.ndarray, earlier: Any) -> Port:
-        return Codes(block, self._entries.width, self._bits.answers, self._slots).reader(earlier)
+    def results(self, rows: slice, block: np.ndarray, earlier: Any) -> Port:
+        codes = Codes(block, self._entries.width, self._bits.answers, self._slots)
+        if self._guesses:
+            codes = self._guesses.of_rows(ANSWERS, codes, rows)
+        return codes.reader(earlier)
+
+    def check(self) -> None:
+        if self._guesses:
+            self._guesses.check()
 
     def _new_stack(self, room: int) -> Stack:
         local = self._local
@@ -253,16 +270,16 @@ class NearMisses(Misses):
         return self._node.stacks.rolling(len(self.planes), *self._sent[1:], room)
 
     def _units(self, way: int, planes: slice = slice(None)) -> np.ndarray | None:
-        """Those that give the plan's errors, for inputs (0) or answers (1)."""
-        if self.plan.errors is None:
+        """Those that give the plan's errors, for `INPUTS` or `ANSWERS`."""
+        if self.plan.stepped is None:
             return None
         values = 2 * self._local.geometry.n**2
-        return (self.plan.errors[way, planes] * math.sqrt(12 / values)).astype(np.float32)
+        return (self.plan.stepped[way, planes] * math.sqrt(12 / values)).astype(np.float32)
 
     def _packed(self) -> AbstractContextManager[None]:
         """Over sockets, the codes' slack stays behind."""
         exchange = self._node.exchange
-        if self.plan.errors is None or not isinstance(exchange, SocketExchange):
+        if self.plan.stepped is None or not isinstance(exchange, SocketExchange):
             return nullcontext()
         ways = (Packing(partial(squeeze, bits=b), partial(spread, bits=b)) for b in self._bits)
         return exchange.packed(*ways)
@@ -281,7 +298,10 @@ class NearMisses(Misses):
     def _make(
         self, rows: slice, lines: Lines, held: Any, block: np.ndarray, pool: Executor | None
     ) -> None:
-        codes = Codes(block, self._entries.width, self._bits.inputs, self._slots, self._units(0))
+        units = self._units(INPUTS)
+        codes = Codes(block, self._entries.width, self._bits.inputs, self._slots, units)
+        if self._guesses:
+            codes = self._guesses.of_rows(INPUTS, codes, rows)
         (kept, packed), origin = held, (0, rows.start)
         port: Any = self._update.payer(kept, codes, self._terms, self.needs_volume, origin, packed)
         super()._make(rows, lines, held, port, pool)
@@ -306,11 +326,16 @@ class NearMisses(Misses):
         if not operator.convolves:
             operate = owed.on_array(apply, scratch("pieces", (len(source), entries.width)))
         difference = Codes(source[None], entries.width, self._bits.inputs)
-        unit = self._units(1, slice(plane, plane + 1))
+        unit = self._units(ANSWERS, slice(plane, plane + 1))
         reply = Codes(target[None], entries.width, self._bits.answers, units=unit)
+        if self._guesses:
+            difference = self._guesses.of_plane(INPUTS, difference, plane)
+            reply = self._guesses.of_plane(ANSWERS, reply, plane)
+        repayment = self._turn.repayment(plane)
         kept = owing[0] if entries.owed else None, entries.notes[plane]
         try:
-            squares = owed.answer(operate, difference, reply, *kept, self.plan.fresh)
+            squares = owed.answer(operate, difference, reply, *kept, self.plan.fresh, repayment)
             self.squares[:, plane] = squares
         except Damaged:  # the answer lacks only what an earlier one's rounding lost
             entries.met_damage = True
+        self.check()

@@ -10,14 +10,14 @@ import numpy as np
 
 from nearhit.backends.cpu.entries import Entries
 from nearhit.backends.cpu.fista import Fista, Follower
-from nearhit.backends.cpu.halos import Halos, halo_bits
+from nearhit.backends.cpu.halos import Halos, halo_unit
 from nearhit.backends.cpu.misses import Misses, NearMisses
 from nearhit.backends.cpu.stream_room import StreamRoom
 from nearhit.backends.cpu.sweep import Band, Gradient
 from nearhit.backends.host.node_planes import NodePlanes
 from nearhit.backends.host.node_rows import NodeRows
 from nearhit.cache.keys.key import Sketch
-from nearhit.cache.local.codes import WHOLE, Codes
+from nearhit.cache.local.codes import Codes
 from nearhit.cache.turns.planner import Plan
 from nearhit.engine.backend import Measures, Sums
 from nearhit.lamino.operators.planes import piece_width
@@ -54,13 +54,18 @@ class Stepper:
         misses.exchange(taken=max(-room, 0))
 
     def step(
-        self, done: int, shortening: float, gradient: Gradient, bits: int, follower: Follower | None
+        self,
+        done: int,
+        shortening: float,
+        gradient: Gradient,
+        unit: float,
+        follower: Follower | None,
     ) -> Sums:
-        """FISTA's step, with boundary rows of so many `bits`."""
+        """FISTA's step, with boundary rows that are rounded to this `unit`, unless it is 0."""
         if not isinstance(mesh := self.local.team, Mesh):
             return self.fista.step(done, gradient, shortening, None, follower)
         self._halos = self._halos or Halos(mesh, self.couriers, self.fista)
-        self._halos.begin(bits)
+        self._halos.begin(unit)
         sums = self.fista.step(done, gradient, shortening, self._halos, follower)
         self._halos.end()
         return sums
@@ -77,13 +82,15 @@ def results_of(local: NodeRows, used: Sequence[Misses], order: list[int]) -> Ite
     for band, *blocks in zip(order, *stacks, strict=True):
         results = None
         for misses, block in zip(used, blocks, strict=True):
-            results = misses.results(block, results)
+            results = misses.results(cuts[band], block, results)
         if results is None:
             empty = np.empty((0, length(cuts[band]), 2 * piece_width(g.n)), np.uint8)
             results = Codes(
                 empty, piece_width(g.n), 8, np.full(g.convolved_planes, -1, "i4")
             ).reader()
         yield results
+    for misses in used:
+        misses.check()
 
 
 class Exact:
@@ -113,7 +120,7 @@ class Exact:
         if self._follows:
             self._made = Misses(stepper.local, stepper.planes)
             self._made.begin_stack(stepper.local.store.budget.stack)
-        return stepper.step(done, shortening, gradient, WHOLE, self if self._follows else None)
+        return stepper.step(done, shortening, gradient, 0.0, self if self._follows else None)
 
     def reader(self, start: int, row: int, slab: int) -> None:
         """It needs no keys."""
@@ -209,11 +216,10 @@ class Cached:
         data_term, size = stepper.data_term if fresh else None, sum(each.size for each in used)
         kept = size if early else None  # the last step plans nothing, and had better write
         gradient = Gradient(bands, data_term, entries.gradient_rows, adder, kept, retire)
-        plane_bits = max((misses.plan.bits.inputs for misses in used), default=WHOLE)
-        bits = halo_bits(plane_bits)
+        unit = halo_unit([misses.plan for misses in used], local.geometry)
         self._coming = self._misses(early) if early else None
         self._start_following()
-        sums = stepper.step(done, shortening, gradient, bits, self)
+        sums = stepper.step(done, shortening, gradient, unit, self)
         if self._coming:
             self._coming.send_the_rest()
         return sums
@@ -238,7 +244,7 @@ class Cached:
         used, stepper = [self._whole] if self._whole else [], self._stepper
         self._whole, self._has_total, self._keys = None, False, []
         gradient = Gradient(partial(results_of, self._local, used), stepper.data_term)
-        return stepper.step(done, shortening, gradient, WHOLE, self)
+        return stepper.step(done, shortening, gradient, 0.0, self)
 
     def _start_following(self) -> None:
         stacks, store = self._planes.stacks, self._local.store

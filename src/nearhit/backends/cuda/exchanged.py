@@ -99,9 +99,10 @@ class Exchanged:
         if not self._entries:
             self._codec.send(grid, plane, 0, n, 1, *coded)
             return codes
+        assert plan.turn
         owed = self._owed.take(place := normal.batch_of(p), () if plan.fresh else None)
         sums = self._owed_checks[p], self._entries.squares.array[p]
-        self._codec.answer(grid, plane, *coded, owed, plan.fresh, *sums)
+        self._codec.answer(grid, plane, *coded, *plan.turn.repayment(p), owed, plan.fresh, *sums)
         self._owed.give(place, owed)
         return codes
 

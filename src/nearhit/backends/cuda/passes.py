@@ -9,6 +9,7 @@ import numpy as np
 from nearhit.backends.cuda.card import Array, Card
 from nearhit.backends.cuda.fista import CardFista, CardNode, Results
 from nearhit.backends.cuda.paged import Paged
+from nearhit.backends.cuda.placement import OWED_BYTES
 from nearhit.backends.cuda.state import ahead_of
 from nearhit.backends.cuda.sums import CardSums, Checksums
 from nearhit.cache.policy.rounding import WHOLE, Bits
@@ -20,7 +21,8 @@ class CardPlan:
     """A plan, with what kernels need of it on the card. Making it waits for the card."""
 
     def __init__(self, card: Card, plan: Plan) -> None:
-        self.missed, self.fresh, turn = plan.missed, plan.fresh, plan.turn
+        self.missed, self.fresh = plan.missed, plan.fresh
+        self.turn = turn = plan.turn
         self.bits = int(max(plan.bits))  # the answers take the inputs' place
         self.wanted = card.array(self.missed, np.int32)
         self.terms = card.array(turn.terms(), np.float32) if turn else None
@@ -65,7 +67,7 @@ class Entries:
 
     def of_owned(self, what: str, pool: Executor | None) -> tuple[Paged, Array]:
         """Each plane that this node owns, and their checks."""
-        cuts, size = self._node.normal.batches, 8 * self._geometry.n**2
+        cuts, size = self._node.normal.batches, OWED_BYTES * self._geometry.n**2
         return self._paged("owed", pool, cuts, size), self.new_checks(what)
 
     def close(self) -> None:

@@ -13,6 +13,7 @@ from nearhit.cache.local.codes import WHOLE, code_bytes
 from nearhit.lamino.operators.planes import Planes, piece_width
 from nearhit.spans import batches, length, shifted
 
+OWED_BYTES = 12
 LEDGER_BYTES = 16
 """Of a plane's pixel: see `entries.cu`."""
 _USABLE = 0.93  # of the free memory; the rest is for kernels' code, cuFFT's plans and gaps
@@ -100,7 +101,7 @@ def place(
         "results": cached * results,
         "held": cached * results * LEDGER_BYTES // 8,
         "data": 4 * rows * g.nz * g.n,
-        "owed": cached * solves * owned * plane,
+        "owed": cached * solves * owned * plane * OWED_BYTES // 8,
         "kernels": owned * gains * bool(g.tilt),
     }
     shares = {}

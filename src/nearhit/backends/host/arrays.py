@@ -6,7 +6,7 @@ from functools import cached_property
 import numpy as np
 
 from nearhit.backends.host import state
-from nearhit.cache.local.codes import LEDGER, WHOLE, kept_bytes
+from nearhit.cache.local.codes import LEDGER, TREND, WHOLE, kept_bytes
 from nearhit.cache.split.owed import notes_shape, owed_bytes
 from nearhit.lamino.geometry import Geometry
 from nearhit.lamino.operators.planes import Planes, piece_width
@@ -15,6 +15,7 @@ from nearhit.state.arrays import Array, Dealt, Rows, Saves
 DATA_TERM = "data"
 START = "data.start"
 _BY_ANGLES = Rows(1, is_even=True)
+_WAYS = "inputs", "answers"
 
 
 @dataclass(frozen=True)
@@ -26,6 +27,11 @@ class SolveArrays:
     @cached_property
     def _volume(self) -> tuple[int, int, int]:
         return self.geometry.n, self.geometry.nz, self.geometry.n
+
+    @cached_property
+    def _trend(self) -> tuple[int, int, int]:
+        g = self.geometry
+        return g.convolved_planes, g.n, kept_bytes(piece_width(g.n), TREND)
 
     @property
     def data_term(self) -> Array:
@@ -79,6 +85,16 @@ class SolveArrays:
         return Array(
             "owed", (g.convolved_planes, g.n, owed_bytes(piece_width(g.n))), np.uint8, Dealt()
         )
+
+    @property
+    def held_trends(self) -> list[Array]:
+        """Those of the inputs and of the answers of planes that cross links."""
+        return [Array(f"held {way}", self._trend, np.uint8, Rows(1)) for way in _WAYS]
+
+    @property
+    def owned_trends(self) -> list[Array]:
+        """Their owners' copies."""
+        return [Array(f"owned {way}", self._trend, np.uint8, Dealt()) for way in _WAYS]
 
     @property
     def notes(self) -> Array:

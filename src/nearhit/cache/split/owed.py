@@ -3,20 +3,29 @@
 The operator is linear, and both ends remember what has been sent:
 
 1. Each node sends a rounded change `d` of its rows of the entry, `held`, and adds `d` to that.
-2. The owner computes `r = N d + owed`, answers `a = round(r)`, and keeps `owed = r - a`.
+2. The owner computes `r = N d + owed`, answers `a = round(r + share debt)`, and keeps
+   `owed = r - a`.
 3. Each node adds `a` to its rows of the result.
 
 So the result is always `N held - owed`. Rounding errors don't add up, since each end carries its
-own into the next message.
+own into the next message. A solver's momentum still keeps each error of the result as a velocity.
+The *debt* adds up what was owed in each iteration, and slowly fades.
 """
 
 from collections.abc import Callable
 
 import numpy as np
 
-from nearhit.cache.local.codes import PIECE, Codes, Port, Table, kept_bytes, pass_rows
-
-_BITS = 16  # of what is owed
+from nearhit.cache.local.codes import (
+    OWED,
+    PIECE,
+    Codes,
+    Port,
+    Repayment,
+    Table,
+    kept_bytes,
+    pass_rows,
+)
 
 Operate = Callable[[Port, Port], None]
 """Applies the operator to the values that one port gives, and hands the result to the other."""
@@ -24,7 +33,7 @@ Operate = Callable[[Port, Port], None]
 
 def owed_bytes(width: int) -> int:
     """For each row of a location."""
-    return kept_bytes(width, _BITS)
+    return kept_bytes(width, OWED)
 
 
 def notes_shape(rows: int) -> tuple[int]:
@@ -39,6 +48,7 @@ def answer(
     owed: np.ndarray | None,
     notes: np.ndarray,
     fresh: bool,
+    repayment: Repayment,
 ) -> tuple[float, float]:
     """Answer one location. Returns the squared norms of the answer and, roughly, of its result.
 
@@ -47,10 +57,10 @@ def answer(
     Raises `Damaged`.
     """
     notes[1 : None if fresh else 2] = 0
-    update = Table(1, reply.width, _BITS, notes.view(np.uint32)[:1]).update(fresh=fresh)
+    update = Table(1, reply.width, OWED, notes.view(np.uint32)[:1]).update(fresh=fresh)
     figures = np.zeros((len(notes) - 2, 2))  # for each row, its squares and its sketch
     kept = None if owed is None else owed[None]
-    operate(difference.reader(), update.answerer(kept, reply, figures))
+    operate(difference.reader(), update.answerer(kept, reply, figures, repayment))
     notes[1] += figures[:, 0].sum()
     notes[2:] += figures[:, 1]
     update.check("what an owner had still to answer")

@@ -14,7 +14,8 @@ So a *transient* share of what is sent acts for one iteration only, which damps 
 `journal/decisions/reuse/turns.md` has the measurements.
 
 A hit doesn't touch the large arrays. The next miss catches up from the input's *push*, which is its
-part that momentum has added, and from a *mark* that the last miss has left.
+part that momentum has added, and from a *mark* that the last miss has left. The debt and the mark
+are a location's *dues*. One that is not taking turns has none, and its rounding is not repaid.
 """
 
 from collections.abc import Callable
@@ -22,10 +23,25 @@ from typing import NamedTuple
 
 import numpy as np
 
+from nearhit.cache.local.codes import Repayment
+
 TRANSIENT = 0.08
 _ON_STEP = 0.98
 _ON_GAP = 0.53
 _ON_DEBT = 0.92
+_REPAID = (0.85, 0.9), (1.0, 0.75)
+"""Momenta, and the share of its rounding's debt that an answer repays. All of it would lengthen
+the later codes, which are short."""
+_REPAID_IN_A_LEAD = 0.55  # of that share, since the repayment then acts twice
+_FADING = 1 / 3
+"""That debt fades by this share of what the momentum does, since the momentum is still growing. An
+error in iteration k moves the end of a solve in proportion to k."""
+_FULL_MOMENTUM = 0.93
+_LASTING = 0.95
+"""The share of a trend that lasts an iteration at that momentum."""
+_LEARNED = (1.0, 0.5)
+"""The share of what it missed that a trend takes on: of the inputs, and of the answers."""
+_LEAD = 0.4  # steps
 
 
 class Momenta(NamedTuple):
@@ -46,13 +62,39 @@ class Turn(NamedTuple):
     rests: np.ndarray
     leads: np.ndarray
     has_rested: np.ndarray
-    """In the iteration before."""
+    has_led: np.ndarray
+    """Both in the iteration before."""
     momenta: Momenta
     transient: float
 
     @property
     def needs_push(self) -> np.ndarray:
         return np.asarray(~self.rests & (self.leads | self.has_rested))
+
+    @property
+    def keeps_dues(self) -> np.ndarray:
+        """A location whose rest is called off may lead again at once."""
+        return np.asarray(self.leads | self.has_led)
+
+    def repayment(self, location: int) -> Repayment:
+        """For its answer. What was owed during a rest counts for that iteration too."""
+        now, last, _ = (1 - _FADING * (1 - each) for each in self.momenta)
+        share = float(np.interp(self.momenta.now, *_REPAID))
+        share *= _REPAID_IN_A_LEAD if self.leads[location] else 1
+        if self.has_rested[location]:
+            return Repayment(share, now * last, now)
+        return Repayment(share, now, 0.0)
+
+    def trend_factors(self, fresh: bool) -> np.ndarray:
+        """As `Update.trend` takes them: float32 `[inputs or answers, location, 3]`.
+
+        A trend is the change for one step, and a miss makes up for as many as its entry is behind.
+        """
+        steps = 1 + self.has_rested + _LEAD * (1.0 * self.leads - self.has_led - self.has_rested)
+        lasting = _LASTING * min(self.momenta.now / _FULL_MOMENTUM, 1) ** 2
+        kept = np.where(self.has_rested, lasting**2, lasting)
+        ways = [(steps * kept, kept, (not fresh) * learned / steps) for learned in _LEARNED]
+        return np.array(ways, np.float32).transpose(0, 2, 1).copy()
 
     def sent(self, gap: np.ndarray, step: np.ndarray, debt: np.ndarray) -> np.ndarray:
         """By the first recurrence, for arrays `[location, any]`."""
@@ -76,7 +118,8 @@ class Turn(NamedTuple):
         sent = self.sent(gap, gap - last_gap, debt)
         debt = now * debt + (1 + self.transient) * change - gap
         mark = gap - change - self.leads[:, None] * push
-        return np.stack([sent / (1 + self.transient), debt, mark], axis=1).astype(np.float32)
+        dues = (each * self.keeps_dues[:, None] for each in (debt, mark))
+        return np.stack([sent / (1 + self.transient), *dues], axis=1).astype(np.float32)
 
 
 class KeyLedger:
@@ -84,14 +127,17 @@ class KeyLedger:
 
     def __init__(self, shape: tuple[int, ...]) -> None:
         self.entries, self._debts = np.zeros((2, *shape), np.float32)
+        self._has_mark = np.zeros((shape[0], 1), bool)
 
     def settle(self, turn: Turn, keys: np.ndarray, steps: np.ndarray) -> np.ndarray:
         """Take in one iteration. Returns the squared norm of each entry's change."""
         gaps = keys - self.entries
-        sent = turn.sent(gaps, steps, self._debts)
+        sent = turn.sent(gaps, np.where(self._has_mark, steps, gaps), self._debts)
+        self._has_mark = turn.keeps_dues[:, None]
         self._debts *= np.float32(turn.momenta.now)
         self._debts += sent
         self._debts -= gaps
+        self._debts *= self._has_mark
         sent /= np.float32(1 + turn.transient)
         self.entries += sent
         return np.asarray(np.vecdot(sent, sent))

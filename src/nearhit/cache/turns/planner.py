@@ -20,7 +20,7 @@ import numpy as np
 import xxhash
 
 from nearhit.cache.keys.key import ROUNDING, accepted_distance
-from nearhit.cache.local.codes import WHOLE, Damaged
+from nearhit.cache.local.codes import STEPPED_WIDTHS, WHOLE, Damaged
 from nearhit.cache.policy import rounding
 from nearhit.cache.policy.rounding import Bits
 from nearhit.cache.turns import gate
@@ -50,8 +50,10 @@ class Plan(NamedTuple):
     fresh: bool = False
     """All are missed, and their entries start again from zero."""
     errors: np.ndarray | None = None
-    """For every location, the norms that rounding may lose of its input and of its answer. Parts
-    that need fewer than the `bits` for that may travel with fewer."""
+    """If they are rounded: for every location, the norms that its input and its answer may lose,
+    both in the input's units."""
+    stepped: np.ndarray | None = None
+    """The same in their own units, if the codes are stepped. The `bits` are then only room."""
 
 
 class _Inputs(NamedTuple):
@@ -205,7 +207,8 @@ class Planner:
         leads = able & (np.arange(iteration, iteration + self._count) % 2 == 0)
         leads &= iteration >= gate.FIRST_LEAD
         transient = TRANSIENT if (leads | last.leads).any() else 0.0
-        turn = Turn(rests, leads, last.rests, Momenta.at(iteration, self._momentum), transient)
+        momenta = Momenta.at(iteration, self._momentum)
+        turn = Turn(rests, leads, last.rests, last.leads, momenta, transient)
         return self._plan(~rests, turn, inputs)
 
     def _plan(self, missed: np.ndarray, turn: Turn, inputs: _Inputs) -> Plan:
@@ -213,12 +216,16 @@ class Planner:
         if not (self._allowance and len(places)):
             return Plan(places, Bits(WHOLE, WHOLE), turn)
         distance = np.maximum(inputs.distance, (1 + turn.leads) * inputs.step)
-        step, may_hit = math.sqrt(np.mean(inputs.step**2)), bool(self._gate.may_rest.any())
-        errors = self._allowance.errors(distance, inputs.at, step, may_hit)
+        step = math.sqrt(np.mean(inputs.step**2))
+        errors = self._allowance.errors(distance, inputs.at, step)
         bits = self._bits(distance[missed], self._gain[missed], errors[:, missed])
-        if not self._cross_links or max(bits) == WHOLE:
+        if max(bits) == WHOLE:
             return Plan(places, bits, turn)
-        return Plan(places, bits, turn, errors=errors * [[1], [self._norm]])
+        if not self._cross_links:
+            return Plan(places, bits, turn, errors=errors)
+        narrow, wide = STEPPED_WIDTHS
+        bits = Bits(*(narrow if each <= narrow else wide for each in bits))
+        return Plan(places, bits, turn, errors=errors, stepped=errors * [[1], [self._norm]])
 
     def _bits(self, distance: np.ndarray, gain: np.ndarray, errors: np.ndarray) -> Bits:
         """The fewest with which these misses keep to their errors on the whole, and any spare."""
@@ -233,7 +240,7 @@ class Planner:
 
     def _fresh_turn(self, at: Moment) -> Turn:
         none = self._none
-        return Turn(none, none, none, Momenta.at(at.iteration, self._momentum), 0.0)
+        return Turn(none, none, none, none, Momenta.at(at.iteration, self._momentum), 0.0)
 
     def _count_in(self, turn: Turn | None, fresh: bool) -> None:
         self._turn, self._sent = turn, np.zeros(self._count)

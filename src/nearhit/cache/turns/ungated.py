@@ -22,6 +22,6 @@ def strict_turns(
         fresh = iteration == iterations.start
         leads = ((every + iteration) % 2 == 0) & (every > 0) & (not fresh)
         momenta, transient = Momenta.at(iteration, momentum), 0.0 if fresh else TRANSIENT
-        turn = Turn(rests, leads, has_rested, momenta, transient)
+        turn = Turn(rests, leads, has_rested, rests, momenta, transient)
         yield iteration, Plan(every[~rests], Bits(bits, bits), turn, fresh)
         has_rested, rests = rests, leads

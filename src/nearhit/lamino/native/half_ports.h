@@ -31,7 +31,7 @@ static int write_halves(const Port *port, Where here, float *values) { return pu
 static int stream_piece(const Port *port, Where here, float *values) { return put_halves(port, here, values, 1); }
 
 /* What is streamed past the caches need not be read first. */
-static int touches_halves(const Port *port, Where here, int pieces, Span spans[2]) {
+static int touches_halves(const Port *port, Where here, int pieces, Span spans[MOST_SPANS]) {
     const idx bytes = (port->pass != stream_piece) * pieces * PIECE * sizeof(half);
     spans[0] = (Span){(char *)piece_at(port, here), bytes, ((const HalfPort *)port)->rows->strides[0]};
     return 1;

@@ -208,9 +208,9 @@ INLINE Where row_of_port(const Plane *p, idx y) { return (Where){0, p->n - 1 - y
 
 static void expect_rows(const Plane *p, idx strip, const Mode mode) {
     for (idx y = MAX(strip * LANES - p->start, 0); y < MIN((strip + 1) * LANES - p->start, p->n); y++) {
-        Span spans[2] = {{0}};
+        Span spans[MOST_SPANS] = {{0}};
         if (!p->plane) p->ports[mode]->touches(p->ports[mode], row_of_port(p, y), p->ports[mode]->pieces, spans);
-        for (int i = 0; i < 2; i++)
+        for (int i = 0; i < (p->plane ? 2 : MOST_SPANS); i++)
             if (p->plane) expect(p->upcoming, at(p->plane, y, i), p->n);
             else if (spans[i].bytes) expect_span(p->upcoming, spans[i].first, spans[i].bytes);
     }

@@ -103,7 +103,7 @@ INLINE int pass_group(const Dft *z, idx plane, idx y, idx first, float *pieces) 
 
 INLINE void expect_group(Upcoming *u, const Dft *z, idx plane, idx y, idx first) {
     Where here = {plane, y, first / 64};
-    Span spans[2];
+    Span spans[MOST_SPANS];
     for (int i = z->port ? z->port->touches(z->port, here, MIN(z->port->pieces - here.piece, 2), spans) : 0; i--;)
         expect_span(u, spans[i].first, spans[i].bytes);
     for (int part = 0; part < 1 + (plane < z->first_half) && !z->port; part++)
@@ -226,7 +226,7 @@ static void find_used(Dft *z) {
     int32_t *used = lists(z), *unused = used + z->pitch, *is_taken = unused + z->pitch;
     memset(is_taken, 0, z->fft.length * sizeof(int32_t));
     for (idx p = 0; p < z->count; p++)
-        if (!z->port || z->port->touches(z->port, (Where){p}, 1, (Span[2]){{0}})) {
+        if (!z->port || z->port->touches(z->port, (Where){p}, 1, (Span[MOST_SPANS]){{0}})) {
             used[z->used_count++] = p;
             is_taken[z->positions[z->count - 1 + p]] = is_taken[z->positions[z->count - 1 - p]] = 1;
         }
@@ -262,7 +262,7 @@ INLINE void adjoint_group(const Dft *dft, idx y, idx first, Group next, const id
     Upcoming upcoming = {z.chunks};
     expect_slices(&upcoming, &z, z.rows.ahead, y, first);
     for (idx k = 0; k < z.nz && d.data_term; k++) expect(&upcoming, (float *)at(d.data_term, y, k) + first, GROUP);
-    Span spans[2];
+    Span spans[MOST_SPANS];
     for (int i = d.sum ? d.sum->touches(d.sum, (Where){y, 0, first / PIECE}, 1, spans) : 0; i--;)
         for (idx k = 0; k < z.nz; k++) expect_span(&upcoming, spans[i].first + k * spans[i].row, spans[i].bytes);
     for (idx i = 0; i < z.used_count && next.y >= 0; i++)

@@ -52,8 +52,8 @@ _SLACK = 1.025
 _PADDING = 1.1
 """Thin bands on disk are rounded up to whole pages."""
 _SHARED_OUT = (
-    "rows", "volume", "planes", "solver", "totals", "held", "owed", "kernels", "first_misses",
-    "usual_misses", "fill", "spectra",
+    "rows", "volume", "planes", "solver", "totals", "held", "owed", "trends", "kernels",
+    "first_misses", "usual_misses", "fill", "spectra",
 )  # fmt: skip
 """The needs that grow with a node's share of the rows and the planes."""
 
@@ -104,6 +104,8 @@ class MemoryNeeds:
     """The cache's total of the results, which is passed over with the state."""
     held: int
     owed: int
+    trends: int
+    """Of planes that cross links. A job without the room sends more bytes instead."""
     keys: int
     kernels: int
     first_misses: int
@@ -193,6 +195,7 @@ class MemoryNeeds:
             totals=cached * solves * size(declared.gradient),
             held=cached * solves * size(declared.held),
             owed=cached * solves * size(declared.owed),
+            trends=cached * solves * size(*declared.held_trends, *declared.owned_trends),
             keys=scratch.keys,
             kernels=bool(solves) * size(declared.kernels(operator)),
             first_misses=scratch.first_misses,
@@ -258,12 +261,14 @@ class MemoryNeeds:
     def useful_memory(self) -> int:
         """With this much, everything is in memory at once."""
         grown = self.grown(self.growth)
-        return grown._without_streams + int(STREAMED_COPIES * grown.first_misses)
+        streams = int(STREAMED_COPIES * grown.first_misses)
+        return grown._without_streams + streams + (self.nodes > 1) * grown.trends
 
     @property
     def streaming_memory(self) -> int:
         """With this much, all but the first iterations go at full speed."""
-        return self.memory + self.cached * int(STREAMED_COPIES * self.usual_misses)
+        streams = self.cached * int(STREAMED_COPIES * self.usual_misses)
+        return self.memory + streams + (self.nodes > 1) * self.trends
 
     @property
     def sharing_memory(self) -> int:
@@ -353,7 +358,7 @@ class MemoryNeeds:
         return max(self._iterating(cores), one)
 
     def _resident(self, limit: int, cores: int) -> Budget:
-        """What is spare goes to staging saves, and then to streaming."""
+        """What is spare goes to staging saves, then to the trends, and then to streaming."""
 
         def threads(free: int) -> int:
             return max(min(free // self.setup_thread, cores), 1)
@@ -361,6 +366,8 @@ class MemoryNeeds:
         spare = limit - self._iterating(cores)
         snapshot = self.saves * self.solver * (self.solver <= spare)
         spare -= snapshot
+        has_trends = self.trends <= spare
+        spare -= self.trends * (has_trends and self.nodes > 1)
         if snapshot and self.volume <= spare - STREAMED_COPIES * self.usual_misses:
             snapshot, spare = self.saved, spare - self.volume
         setting_up = limit - self.fixed - self._setup_arrays
@@ -375,6 +382,7 @@ class MemoryNeeds:
             exchanges=Exchanges(planes=self._stack + spare),  # of a stack that is too large for it
             stack=self._stack + spare,
             streams=self.first_misses * self.cached + spare,
+            has_trends=has_trends,
             snapshot=snapshot,
             roomy=setting_up - self.gap_solve
             >= cores * self.setup_thread + self.changing + self.kernels,

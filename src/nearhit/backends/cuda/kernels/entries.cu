@@ -26,22 +26,33 @@ INLINE Lane own_lane(int top, int rows, int count, const int *wanted, int bits) 
             ((idx)blockIdx.y * rows * PIECES + piece) * (bits == WHOLE ? 512 : 2 + 16 * bits)};
 }
 
+/* The magnitude of a piece's largest value. Every thread of a block must call it. */
+INLINE float largest(const float *values) {
+    SHARED(unsigned, tops);
+    unsigned top = 0;
+    UNROLLED for (int r = 0; r < 16; r++) top = max(top, __float_as_uint(values[r]) & 0x7FFFFFFFu);
+    __syncthreads();
+    tops[threadIdx.x] = top;
+    __syncthreads();
+    UNROLLED for (int other = 0; other < 8; other++) top = max(top, tops[threadIdx.x / 8 * 8 + other]);
+    return __uint_as_float(top);
+}
+
+/* The upper half of the next float up whose lower half is zero. */
+INLINE unsigned raised(float unit) {
+    const unsigned bits = __float_as_uint(unit);
+    return bits < 0x05000000u ? 0 : (min(bits, 0x7FC00000u) + 0xFFFF) >> 16 & 0x7FFF;
+}
+
 /* `values` become what `unpack` will give, bit for bit: a level times a unit is exact. */
 INLINE void pack(const Lane &lane, float *values, char *codes, int bits) {
     if (bits == WHOLE) {
         UNROLLED for (int r = 0; r < 16; r++) if (lane.is_real) ((float *)(codes + lane.piece))[lane.number + 8 * r] = values[r];
         return;
     }
-    SHARED(unsigned, tops);
-    unsigned top = 0;
-    UNROLLED for (int r = 0; r < 16; r++) top = max(top, __float_as_uint(values[r]) & 0x7FFFFFFFu);
-    tops[threadIdx.x] = top;
-    __syncthreads();
-    if (!lane.is_real) return;
-    UNROLLED for (int other = 0; other < 8; other++) top = max(top, tops[threadIdx.x / 8 * 8 + other]);
     const float middle = (1 << (bits - 1)) - 0.5f;
-    top = __float_as_uint(__uint_as_float(top) * (1.001f / (middle + 0.5f)));
-    top = top < 0x05000000u ? 0 : (min(top, 0x7FC00000u) + 0xFFFF) & 0x7FFF0000u;
+    const unsigned top = raised(largest(values) * (1.001f / (middle + 0.5f))) << 16;
+    if (!lane.is_real) return;
     const float unit = __uint_as_float(top), inverse = top ? 1 / unit : 0;
     unsigned short *words = (unsigned short *)(codes + lane.piece) + lane.number;
     if (!lane.number) words[0] = top >> 16;
@@ -78,7 +89,17 @@ KERNEL(256, 3) send_planes(const cf *__restrict__ planes, int top, int rows, int
     pack(lane, values, codes, bits);
 }
 
-/* A pixel's ledger (`turns/ledger.py`). Its debt and mark keep the upper halves of their floats. */
+/* A pixel's debt or mark, rounded as in `ledger.h`: the upper half of its piece's unit, and two bytes. */
+INLINE cf widened(unsigned a) { return cf{(float)(signed char)a, (float)(signed char)(a >> 8)} * __uint_as_float(a & 0xFFFF0000u); }
+
+INLINE unsigned narrowed(const float *values, int r, unsigned unit) {
+    const float inverse = unit ? 1 / __uint_as_float(unit << 16) : 0;
+    return unit << 16 | (__float2int_rn(values[r + 8] * inverse) & 255) << 8 | (__float2int_rn(values[r] * inverse) & 255);
+}
+
+INLINE unsigned unit_for_bytes(const float *values) { return raised(largest(values) * (1 / 127.0f)); }
+
+/* A pixel's ledger (`turns/ledger.py`). */
 struct Ledger {
     cf entry;
     unsigned debt, mark;
@@ -88,8 +109,18 @@ struct Ledger {
     }
 };
 
-INLINE unsigned narrowed(cf a) { return (__float_as_uint(a.x) + 0x8000) >> 16 | ((__float_as_uint(a.y) + 0x8000) & 0xFFFF0000u); }
-INLINE cf widened(unsigned a) { return {__uint_as_float(a << 16), __uint_as_float(a & 0xFFFF0000u)}; }
+/* What its owner keeps (`split/owed.py`). */
+struct Owed {
+    float x, y;
+    unsigned debt;
+
+    METHOD Check check(const Lane &lane, int column) const {
+        return lane.check({x, y}, column) + check_of(debt, 0, PLANES, lane.y, column);
+    }
+};
+
+INLINE void put(float *values, int r, cf a) { values[r] = a.x, values[r + 8] = a.y; }
+INLINE cf got(const float *values, int r) { return {values[r], values[r + 8]}; }
 
 /* Step 1 of `owed.py`, by each plane's `terms`. Without the planes of the `volume`, there is no push. */
 KERNEL(256, 2) pay_planes(const cf *__restrict__ planes, int top, int rows, int count, const int *wanted, char *codes,
@@ -97,41 +128,48 @@ KERNEL(256, 2) pay_planes(const cf *__restrict__ planes, int top, int rows, int 
                           int fresh, Check *checks) {
     const Lane lane = own_lane(top, rows, count, wanted, bits);
     const float *t = terms + 15 * lane.plane;
-    float values[16] = {};
-    cf entry[8] = {}, debt[8] = {}, mark[8] = {};
+    float values[16] = {}, debt[16] = {}, mark[16] = {};
+    cf entry[8] = {};
     Check read = 0, written = 0;
     EACH_PIXEL {
         const Ledger old = fresh ? Ledger{} : ledgers[lane.row + x];
         const cf input = planes[lane.row + x], gap = input - old.entry;
         const cf push = volume ? input - volume[lane.row + x] : cf{0, 0};
         const auto sum = [&](const float *f) { return gap * f[0] + push * f[1] + widened(old.debt) * f[2] + widened(old.mark) * f[3]; };
-        const cf change = sum(t);
-        read += old.check(lane, x), values[r] = change.x, values[r + 8] = change.y;
-        entry[r] = old.entry, debt[r] = sum(t + 5), mark[r] = sum(t + 10);
+        read += old.check(lane, x), entry[r] = old.entry;
+        put(values, r, sum(t)), put(debt, r, sum(t + 5)), put(mark, r, sum(t + 10));
     }
     pack(lane, values, codes, bits);
+    UNROLLED for (int r = 0; r < 16; r++) debt[r] += values[r] * t[9], mark[r] += values[r] * t[14];
+    const unsigned debt_unit = unit_for_bytes(debt), mark_unit = unit_for_bytes(mark);
     EACH_PIXEL {
-        const cf change = {values[r], values[r + 8]};
-        const Ledger next = {entry[r] + change, narrowed(debt[r] + change * t[9]), narrowed(mark[r] + change * t[14])};
+        const Ledger next = {entry[r] + got(values, r), narrowed(debt, r, debt_unit), narrowed(mark, r, mark_unit)};
         ledgers[lane.row + x] = next, written += next.check(lane, x);
     }
     add_up(checks, 2 * lane.plane, read), add_up(checks, 2 * lane.plane + 1, written);
 }
 
-/* Step 2, for one plane. */
-KERNEL(256, 3) answer_plane(const cf *__restrict__ plane, const int *zero, char *codes, int bits,
-                            cf *__restrict__ owed, int fresh, Check *checks, double *squares) {
+/* Step 2, for one plane, with the three factors of its `Repayment`. */
+KERNEL(256, 3) answer_plane(const cf *__restrict__ plane, const int *zero, char *codes, int bits, float share,
+                            float on_debt, float on_owed, Owed *__restrict__ owed, int fresh, Check *checks,
+                            double *squares) {
     const Lane lane = own_lane(0, WIDTH, 1, zero, bits);
-    float values[16] = {}, changes = 0;
-    cf due[8] = {};
+    float values[16] = {}, due[16] = {}, debt[16] = {}, changes = 0;
     Check read = 0, written = 0;
     EACH_PIXEL {
-        const cf change = plane[lane.row + x], old = fresh ? cf{0, 0} : owed[lane.row + x];
-        read += lane.check(old, x), changes += squared(change), due[r] = old + change;
-        values[r] = due[r].x, values[r + 8] = due[r].y;
+        const Owed old = fresh ? Owed{} : owed[lane.row + x];
+        const cf change = plane[lane.row + x], rest = {old.x, old.y};
+        read += old.check(lane, x), changes += squared(change);
+        put(due, r, rest + change), put(debt, r, widened(old.debt) * on_debt + rest * on_owed);
+        put(values, r, got(due, r) + got(debt, r) * share);
     }
     pack(lane, values, codes, bits);
-    EACH_PIXEL written += lane.check(owed[lane.row + x] = due[r] - cf{values[r], values[r + 8]}, x);
+    UNROLLED for (int r = 0; r < 16; r++) due[r] -= values[r], debt[r] += due[r];
+    const unsigned unit = unit_for_bytes(debt);
+    EACH_PIXEL {
+        const Owed next = {due[r], due[r + 8], narrowed(debt, r, unit)};
+        owed[lane.row + x] = next, written += next.check(lane, x);
+    }
     add_up(checks, 0, read), add_up(checks, 1, written), add_up(squares, 0, (double)changes);
 }
 
