@@ -5,11 +5,12 @@
  * the cache between the samples and the transform. A margin of repeated columns keeps each sample's
  * TAPS x TAPS patch from wrapping around.
  */
-enum { TAPS = 6, TAP_STEPS = 128, TAP_PITCH = 32, MARGIN = 24, BAND = 32, OVERLAP = TAPS - 1 };
+enum { TAPS = 6, TAP_STEPS = 128, TAP_PITCH = 32, RUNS_AHEAD = 4, MARGIN = 24, BAND = 32, OVERLAP = TAPS - 1 };
 enum { PATCH_VECTORS = (2 * TAPS + 2 * LANES - 3) / LANES }; /* aligned, to cover a patch's row */
 enum { TAP_VECTORS = (2 * TAPS + LANES - 1) / LANES };       /* not aligned */
 enum { RUNS_PER_LINE = 2 };
 enum { FRACTION = 40 }; /* bits: places are in fixed point */
+enum { COARSE = 17 };   /* without these bits, 16 lie between two rows of taps */
 #define CELL ((int64_t)1 << FRACTION)
 
 /* Samples of one line, in the order of their rows. Places are those of a patch's first cell. */
@@ -23,7 +24,7 @@ typedef struct {
 typedef struct {
     float *cells; /* of the band's first row, with room for OVERLAP rows on both sides of the band */
     idx size, pitch, top;
-    const float *taps; /* for each offset from a cell: 16 zeros, then each tap twice, then zeros */
+    const float *taps; /* for each offset from a cell: 16 zeros, each tap twice, zeros; and then their slopes */
     const float *weights;
     idx length; /* of a line */
     Run *runs;
@@ -46,36 +47,35 @@ static void add_runs(Grid *g, const double *line, double offset, float *values, 
     }
 }
 
-INLINE vec taps_between(const float *row, float beyond) {
-    return load(row) + beyond * (load(row + TAP_PITCH) - load(row));
-}
-
 /* The taps for a place, from `shift` floats before the first. */
-INLINE vec taps_at(const Grid *g, uint64_t place, idx shift) {
-    const float *row = g->taps + place % CELL / (CELL / TAP_STEPS) * TAP_PITCH + 16;
-    return taps_between(row - shift, (int64_t)(place % (CELL / TAP_STEPS)) * ((float)TAP_STEPS / CELL));
+INLINE void taps_at(const Grid *g, uint64_t place, idx shift, vec *taps, const int count) {
+    const float *row = g->taps + place % CELL / (CELL / TAP_STEPS) * 2 * TAP_PITCH + 16 - shift;
+    const float beyond = (int32_t)(place % (CELL / TAP_STEPS) >> COARSE);
+    OPAQUE(row);
+    UNROLLED for (int v = 0; v < count; v++) taps[v] = load(row + v * LANES) + beyond * load(row + TAP_PITCH + v * LANES);
 }
 
 #define BOTH(i, first) first, first + 1
-#define TAP(taps, row) taps[2 * row / LANES][2 * row % LANES]
 
 /* Adds a sample to its patch. Whole vectors are aligned, or the next sample would wait for these stores. */
-INLINE void spread(const Grid *g, float *patch, int64_t x, const vec *down, float re, float im) {
+INLINE void spread(const Grid *g, float *patch, int64_t x, const float *down, float re, float im) {
     const idx shift = (uintptr_t)patch / sizeof(float) % LANES;
     const vec pair = {re, im}, sample = SHUFFLE(pair, pair, EACH_PAIR(BOTH, 0));
     vec along[PATCH_VECTORS];
-    UNROLLED for (int v = 0; v < PATCH_VECTORS; v++) along[v] = taps_at(g, x, shift - v * LANES) * sample;
+    taps_at(g, x, shift, along, PATCH_VECTORS);
+    UNROLLED for (int v = 0; v < PATCH_VECTORS; v++) along[v] *= sample;
     patch -= shift;
     UNROLLED for (int row = 0; row < TAPS; row++, STEP(patch, g->pitch))
-        UNROLLED for (int v = 0; v < PATCH_VECTORS; v++) ((vec *)patch)[v] += along[v] * TAP(down, row);
+        UNROLLED for (int v = 0; v < PATCH_VECTORS; v++) ((vec *)patch)[v] += along[v] * down[2 * row];
 }
 
 /* A sample, in the first two lanes. */
-INLINE vec interpolated(const Grid *g, const float *patch, int64_t x, const vec *down) {
-    vec sums[TAP_VECTORS] = {0}, sum = {0};
+INLINE vec interpolated(const Grid *g, const float *patch, int64_t x, const float *down) {
+    vec sums[TAP_VECTORS] = {0}, sum = {0}, along[TAP_VECTORS];
+    taps_at(g, x, 0, along, TAP_VECTORS);
     UNROLLED for (int row = 0; row < TAPS; row++, STEP(patch, g->pitch))
-        UNROLLED for (int v = 0; v < TAP_VECTORS; v++) sums[v] += load(patch + v * LANES) * TAP(down, row);
-    UNROLLED for (int v = 0; v < TAP_VECTORS; v++) sum += sums[v] * taps_at(g, x, -v * LANES);
+        UNROLLED for (int v = 0; v < TAP_VECTORS; v++) sums[v] += load(patch + v * LANES) * down[2 * row];
+    UNROLLED for (int v = 0; v < TAP_VECTORS; v++) sum += sums[v] * along[v];
     if (LANES > 8) sum += SHUFFLE(sum, sum, EACH_PAIR(SWAPPED_PAIR, 8));
     if (LANES > 4) sum += SHUFFLE(sum, sum, EACH_PAIR(SWAPPED_PAIR, 4));
     return sum + SHUFFLE(sum, sum, EACH_PAIR(SWAPPED_PAIR, 2));
@@ -86,14 +86,20 @@ INLINE void visit_runs(const Grid grid, idx stop, const Mode mode) {
     const Grid *g = &grid;
     for (Run *run = g->runs; run < g->runs + g->count; run++) {
         Run r = *run;
+        if (run + RUNS_AHEAD < g->runs + g->count && run[RUNS_AHEAD].left && run[RUNS_AHEAD].y < stop * CELL) {
+            const Run *later = run + RUNS_AHEAD;
+            const float *first = later->values + 2 * (later->sample + (later->sample < 0 ? g->length : 0));
+            UNROLLED for (int i = 0; i < 2 * BAND; i += 16) __builtin_prefetch(first + i * later->step);
+        }
         if (!r.left || r.y >= stop * CELL) continue;
         do {
             const idx index = r.sample + (r.sample < 0 ? g->length : 0), column = r.x >> FRACTION;
             float *patch = g->cells + ((r.y >> FRACTION) - g->top) * g->pitch + 2 * (column + (column < 0 ? g->size : 0));
             float *value = r.values + 2 * index, re = r.re * g->weights[index], im = r.im * g->weights[index];
-            vec down[TAP_VECTORS];
-            UNROLLED for (int v = 0; v < TAP_VECTORS; v++) down[v] = taps_at(g, r.y, -v * LANES);
-            prefetch(value + 2 * BAND * r.step, 1);
+            vec taps[TAP_VECTORS];
+            taps_at(g, r.y, 0, taps, TAP_VECTORS);
+            const float *down = (const float *)taps;
+            __asm__("" : "+m"(taps)); /* from memory, each is broadcast without a shuffle */
             if (mode == FORWARD) {
                 vec sum = interpolated(g, patch, r.x, down);
                 value[0] = sum[0] * re + sum[1] * im, value[1] = sum[1] * re - sum[0] * im;
@@ -176,7 +182,7 @@ INLINE PyObject *with_grid(PyObject *args, const Mode mode) {
     Grid g = {.size = 2 * p.m, .pitch = 2 * (2 * p.m + MARGIN)};
     g.cells = TAKE(&a, band, WRITE, "Zf", 2, BAND + 2 * OVERLAP, g.size + MARGIN)->buf;
     require(&a, (uintptr_t)g.cells % sizeof(vec) == 0 && g.size < 1 << 20, "band");
-    g.taps = TAKE(&a, taps, READ, "f", 2, TAP_STEPS + 3, TAP_PITCH)->buf;
+    g.taps = TAKE(&a, taps, READ, "f", 2, TAP_STEPS + 1, 2 * TAP_PITCH)->buf;
     Py_buffer *samples = TAKE(&a, values, mode == FORWARD ? WRITE : READ, "Zf", 1, ANY, ANY);
     idx count = samples->shape[0], length = samples->shape[1];
     const double *line = TAKE(&a, lines, READ, "d", 2, count, 6)->buf;

@@ -25,11 +25,10 @@ class Gridding:
     def __init__(self, n: int, samples: int, fft: Fft) -> None:
         self._native = builds.operators()
         self._n, self._samples, self._fft = n, samples, fft
-        beyond = np.arange(builds.TAP_STEPS + 3)[:, None] / builds.TAP_STEPS
+        beyond = np.arange(builds.TAP_STEPS + 2)[:, None] / builds.TAP_STEPS
         tap = np.arange(-16, 16) // 2
-        self._taps = (_window(tap - (builds.TAPS // 2 - 1) - beyond) * (tap < builds.TAPS)).astype(
-            "f"
-        )
+        taps = _window(tap - (builds.TAPS // 2 - 1) - beyond) * (tap < builds.TAPS)
+        self._taps = np.hstack([taps[:-1], np.diff(taps, axis=0) / 2**16]).astype(np.float32)
         self._tables = plane_tables(fft, n, untaper(n, 2 * fft.length), fft.length // 2 - n // 2)
 
     def to_lines(
