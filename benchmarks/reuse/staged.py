@@ -20,6 +20,7 @@ PlaneStage = Callable[[np.ndarray, np.ndarray, Compute], None]
 
 def use_stages(backend: CpuBackend, operator: Operator, stages: Sequence[PlaneStage]) -> None:
     """Have each exact solve of this backend get its planes from its own stage."""
+    backend.local.z = operator.z  # the stages work on the detector's planes
     backend.exact = lambda solve, step: _Passes(backend, operator, stages[solve], solve, step)
 
 

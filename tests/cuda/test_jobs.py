@@ -188,7 +188,7 @@ def test_a_card_that_miscalculates_is_refused(monkeypatch, idle, what):
 
 def test_so_is_one_that_miscalculates_only_at_the_jobs_size(monkeypatch):
     self_check.checked_card(0)
-    scales = depth.plane_scales
-    monkeypatch.setattr(depth, "plane_scales", lambda g: 1.01 * scales(g))
+    scales = depth.convolved_scales
+    monkeypatch.setattr(depth, "convolved_scales", lambda g: 1.01 * scales(g))
     with pytest.raises(NearhitError, match="not to be trusted: the transform along z"):
         nearhit.solve(*frames_of(30, 20), device="cuda")

@@ -58,6 +58,8 @@ The route between machines doesn't refresh, and its nodes would gain 5%. For bea
 |---|---|---|
 | 12 of 192²×64 | 3.6 (8.7), 1.1% | 4.1 (7.8), 1.1% |
 | 8 of 128³ | 5.2 (10.3), 1.0% | 5.8 (9.1), 1.0% |
+| 4 of 384²×96 | 2.8 (3.1), 0.7% | 2.9 (3.1), 0.9% |
+| 4 of 512²×128 | 4.5 (12.0), 0.9% | 5.5 (11.0), 0.6% |
 
 ## What failed
 
@@ -66,6 +68,7 @@ The route between machines doesn't refresh, and its nodes would gain 5%. For bea
 | An innermost pass of 32, so that 2048 takes three passes | 7% fewer instructions, and 2 to 7% **slower** on Zen 3. Removed |
 | Pinning each value to the source's order with empty `asm`; `-fno-tree-ter`; `-fschedule-insns` | 1% fewer instructions at most |
 | Constant twiddles as a tangent and a common factor | 1% more instructions: the moves that fused operations need cost more than they save |
+| Loading each value only once, and constant spans in the inner passes; `-mtune=znver3`; aligned loops | The first two together 1 to 5%, in five runs. The others nothing. So loads don't set the pace |
 | Chunks of 32 butterflies; prefetching to the nearest cache, or past the others | Within the noise. Without prefetches, 8 to 15% slower |
 | Ordinary stores to the work array | Exact planes on 32 cores: 35 for 28 |
 | The even and odd halves in turn, or a plane for the threads that share a cache | Not built. Half a work array is still 8 MB, where a core has 2 to 4, and a virtual machine isn't told which cores share one |
@@ -73,3 +76,18 @@ The route between machines doesn't refresh, and its nodes would gain 5%. For bea
 | Tiles of 24 bits for exact planes | Not built. By count they spare 19% of the traffic, at an error near that of floats |
 
 A wrong guess: from the count of instructions we expected 7.5 ns. The loops run 3.2 to 3.5 instructions a cycle, in every pass alike.
+
+## Gridding
+
+It shares the transform, of which it needs half. But two thirds of a backprojection is spreading: 165 instructions for a sample, 18 of them stores, since a patch's six rows each take three vectors.
+Taps now come from a table with their slopes, the taps along y are broadcast from memory, and the samples of the next lines are fetched early. That leaves 141 instructions.
+
+| Two runs each | Backproject | Project | A quadrant of lags |
+|---|---|---|---|
+| 32 cores, 2048, before | 43.9, 42.5 | 38.9, 37.2 | 33.3, 29.5 |
+| After | 38.8, 37.4 | 36.7, 32.4 | 29.5, 26.3 |
+| 32 cores, 1024, before | 36.6, 38.3 | 33.9, 32.4 | 26.2, 25.8 |
+| After | 36.1, 37.1 | 32.6, 32.3 | 26.4, 26.3 |
+
+On 4 cores it gained nothing that we could measure: 25, 22 and 17.5 at 2048. We stopped there, at about half of the rate that its instructions allow. A backprojection costs under two convolutions,
+so all of the gridding is about 5% of a job's work on planes. Opposite views could share their taps, for perhaps 1.5 times, but only where angles are paired.

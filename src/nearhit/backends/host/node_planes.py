@@ -96,17 +96,6 @@ class NodePlanes:
         if made[:2] == self.made_kernels()[:2]:
             self.kernels, self._has_kernels = made.by_plane, True
 
-    def new_kernels(self) -> None:
-        """Collective. Unless planes are repacked, the caller may `make_kernel` for each."""
-        array = SolveArrays(self._local.geometry).kernels(self.operator)
-        self.kernels = self.exchange.table(array, self._local.store.budget.kernels)
-        self._has_kernels = True
-
-    def make_kernel(self, plane: int) -> None:
-        self._local.team.check()
-        with self._local.store.pager.using([kernel := self.kernels[plane]]):
-            self.operator.kernel(plane, kernel)
-
     def make_kernels(self, make: WithLags | None = None, take: WithLags | None = None) -> None:
         """Collective. Unless they have been made.
 
@@ -115,12 +104,19 @@ class NodePlanes:
         if self._has_kernels:
             return
         with self._local.timed("kernels"):
-            self.new_kernels()
+            array = SolveArrays(self._local.geometry).kernels(self.operator)
+            self.kernels = self.exchange.table(array, self._local.store.budget.kernels)
+            self._has_kernels = True
             if not self._local.geometry.is_repacked:
-                return self.exchange.each(self.owners, self.make_kernel)
+                return self.exchange.each(self.owners, self._make_kernel)
             self.use_threads(self._local.store.budget.threads.misfit)
             for quadrant in range(self.operator.quadrants):
                 self._repack(quadrant, make or self.operator.lags, take or self._add_lags)
+
+    def _make_kernel(self, plane: int) -> None:
+        self._local.team.check()
+        with self._local.store.pager.using([kernel := self.kernels[plane]]):
+            self.operator.kernel(plane, kernel)
 
     def _repack(self, quadrant: int, make: WithLags, take: WithLags) -> None:
         """The lags go from the owners of the detector's planes to the rows, and to new owners."""
