@@ -1,9 +1,8 @@
-"""An mpi4py FISTA for a stack of radial scans, timed with and without a split operator.
+"""An mpi4py FISTA for a laminography scan, timed with and without a split operator.
 
-mpirun -n 4 python -m mpi4py examples/mpi_split.py [SIZE [ista]]
+mpirun -n 4 python -m mpi4py examples/mpi_split.py [SIZE]
 
-Each rank holds some rows of every slice, and the transform needs whole slices. With `ista`
-there is no momentum, and in place of the declaration the operator blends its results.
+Each rank holds some rows of every plane, and the transform needs whole planes.
 """
 
 import sys
@@ -11,68 +10,46 @@ import time
 
 import numpy as np
 from mpi4py import MPI
-from radial import blobs, spokes
+from planes import DETAIL, Scan, fista, report
 
 import nearhit
 
-N = int(sys.argv[1]) if len(sys.argv) > 1 else 192
-SLICES, ITERATIONS = 12, 100
-ISTA = sys.argv[2:] == ["ista"]
-OPTIONS = {"solver": "fixed-step" if ISTA else "plain-fista", "detail": 0.5, "blend": True}
 world = MPI.COMM_WORLD
-N, rows = N - N % world.size, N // world.size
-mine = slice(world.rank * rows, (world.rank + 1) * rows)
-scans = [spokes(N, turn=z / SLICES) for z in range(SLICES)]
+ROWS = (int(sys.argv[1]) if len(sys.argv) > 1 else 256) // world.size
+ITERATIONS = 80
+
+scan = Scan(ROWS * world.size)
 
 
-def normal(image, z):
-    """The normal operator of slice z."""
-    product = scans[z].H @ (scans[z] @ image.ravel().astype(float))
-    return product.reshape(N, N).astype(np.float32)
+def by_alltoall(planes):
+    """Each rank gathers whole planes, transforms them, and hands the rows back."""
+    for first in range(0, scan.planes, world.size):
+        some, number = planes[first : first + world.size], first + world.rank
+        pieces = np.zeros((world.size, ROWS, scan.n), np.complex64)
+        pieces[: len(some)], whole = some, np.empty((scan.n, scan.n), np.complex64)
+        world.Alltoall(pieces, whole)
+        world.Alltoall(scan.normal(whole, number) if number < scan.planes else whole, pieces)
+        some[...] = pieces[: len(some)]
+    return planes
 
 
-def without_cache(x):
-    """Each rank gathers whole slices, transforms them, and hands the rows back."""
-    result = np.empty_like(x)
-    for first in range(0, SLICES, world.size):
-        z, count = first + world.rank, min(world.size, SLICES - first)
-        sent = np.zeros((world.size, rows, N), np.float32)
-        sent[:count] = x[first : first + count]
-        whole = np.empty((N, N), np.float32)
-        world.Alltoall(sent, whole)
-        world.Alltoall(normal(whole, z) if z < SLICES else whole, sent)
-        result[first : first + count] = sent[:count]
-    return result
+def on_rows(on_planes):
+    return lambda rows: scan.to_volume(on_planes(scan.to_planes(rows)))
 
 
-def fista(apply):
-    x, ahead = np.zeros((2, *data_term.shape), np.float32)
-    for i in range(ITERATIONS):
-        ahead -= apply(ahead)
-        ahead += data_term
-        new = np.maximum(ahead, 0)
-        x, ahead = new, new + np.float32(0 if ISTA else i / (i + 3)) * (new - x)
-    return x
-
-
-truth = np.array([blobs(N, z, noise=0.05).reshape(N, N)[mine] for z in range(SLICES)], np.float32)
-data_term = without_cache(truth)
+data_term = on_rows(by_alltoall)(scan.board()[:, world.rank * ROWS :][:, :ROWS])
 
 began = time.perf_counter()
-exact = fista(without_cache)
+exact = fista(on_rows(by_alltoall), data_term, ITERATIONS)
 between = time.perf_counter()
 with nearhit.connect(
-    None, job="radial", geometry={"n": N}, tolerance=0.1, iterations=ITERATIONS
+    None, job="board", geometry={"n": scan.n}, tolerance=0.1, iterations=ITERATIONS
 ) as cache:
-    volume = fista(cache.split_operator("normal", world, **OPTIONS).wrap(normal))
-    stats = cache.stats()
+    split = cache.split_operator("normal", world, step=1, momentum=True, detail=DETAIL)
+    volume = fista(on_rows(split.wrap(scan.normal)), data_term, ITERATIONS)
+    hits = cache.stats()["hits_local"] / (scan.planes * ITERATIONS)
 ended = time.perf_counter()
 
-error, size = (world.allreduce(float(np.square(a).sum())) for a in (volume - exact, exact))
+error, exact = world.gather(volume - exact), world.gather(exact)
 if world.rank == 0:
-    print(f"without the cache {between - began:.2f} s, with it {ended - between:.2f} s")
-    print(
-        f"of {SLICES * ITERATIONS} transforms, {stats['hits_local']} hits "
-        f"and {stats['near_misses']} near misses"
-    )
-    print(f"drift {(error / size) ** 0.5:.2%}")
+    report(ended - between, between - began, hits, np.array(error), np.array(exact))

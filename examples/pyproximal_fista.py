@@ -1,4 +1,4 @@
-"""PyProximal's FISTA, unchanged, with the cache under its normal operator.
+"""PyProximal's FISTA, unchanged, with the cache inside its normal operator.
 
 python examples/pyproximal_fista.py [SIZE]
 """
@@ -9,40 +9,47 @@ import time
 import numpy as np
 import pylops
 import pyproximal
-from radial import blobs, drift, spokes
+from planes import DETAIL, Scan, report
 
 import nearhit
-from nearhit.cache.adapters import cached_linear_operator
 
-N = int(sys.argv[1]) if len(sys.argv) > 1 else 256
-ITERATIONS = 150
+N = int(sys.argv[1]) if len(sys.argv) > 1 else 160
+ITERATIONS = 80
 
-scan = spokes(N)
-normal = scan.H @ scan
-data_term = normal @ blobs(N)
+scan = Scan(N)
+board = scan.board()
 
 
-def solve(operator):
-    started = time.perf_counter()
-    image = pyproximal.optimization.primal.ProximalGradient(
-        pyproximal.Quadratic(pylops.aslinearoperator(operator), -data_term),
+def operator(on_planes):
+    def normal(x):
+        volume = x.reshape(board.shape).astype(np.float32)
+        return scan.to_volume(on_planes(scan.to_planes(volume))).ravel()
+
+    return pylops.FunctionOperator(normal, normal, board.size, board.size, dtype="float32")
+
+
+def solve(normal):
+    return pyproximal.optimization.primal.ProximalGradient(
+        pyproximal.Quadratic(normal, -data_term),
         pyproximal.Box(lower=0),
-        np.zeros(N * N),
+        np.zeros(board.size, np.float32),
         tau=1.0,
         acceleration="fista",
         niter=ITERATIONS,
     )
-    return image, time.perf_counter() - started
 
 
-exact, exact_seconds = solve(normal)
+without_cache = operator(lambda planes: [scan.normal(x, p) for p, x in enumerate(planes)])
+data_term = without_cache @ board.ravel()
+
+began = time.perf_counter()
+exact = solve(without_cache)
+between = time.perf_counter()
 with nearhit.connect(
-    None, job="example", geometry={"n": N}, tolerance=0.1, iterations=ITERATIONS
+    None, job="board", geometry={"n": N}, tolerance=0.1, iterations=ITERATIONS
 ) as cache:
-    image, seconds = solve(
-        cached_linear_operator(cache, "normal", normal, solver="plain-fista", detail=0.5)
-    )
-    hits = cache.stats()["hits_local"]
+    volume = solve(operator(cache.linear(scan.normal, step=1, momentum=True, detail=DETAIL).many))
+    hits = cache.stats()["hits_local"] / (scan.planes * ITERATIONS)
+ended = time.perf_counter()
 
-print(f"{exact_seconds:.2f} s exact, {seconds:.2f} s cached")
-print(f"hits {hits} of {ITERATIONS}, drift {drift(image, exact):.2%}")
+report(ended - between, between - began, hits, volume - exact, exact)

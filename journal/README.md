@@ -36,7 +36,7 @@ the `release` that first held the entry and, if something has taken its place, `
 | [Reading a scan](decisions/reading/README.md) | 7 |
 | [Real instruments](decisions/instruments/README.md) | 7 |
 | [Checking the geometry](decisions/geometry/README.md) | 13 |
-| [The cache in users' solvers](decisions/own-solver/README.md) | 18 |
+| [The cache in users' solvers](decisions/own-solver/README.md) | 20 |
 | [The cache across nodes](decisions/cache-sharing/README.md) | 9 |
 | [Saving](decisions/saving/README.md) | 11 |
 | [Failures](decisions/failures/README.md) | 12 |
@@ -66,7 +66,6 @@ the `release` that first held the entry and, if something has taken its place, `
 | --- | --- |
 | [faint-features-that-no-detector-finds](bugs/reuse/faint-features-that-no-detector-finds.md) | Reuse changed faint features in plain and light parts by 20 to 90%, and a plain region by 2.7%, so the limit is now low for every scan |
 | [small-jobs-paid-for-the-cache](bugs/reuse/small-jobs-paid-for-the-cache.md) | Small or very noisy jobs took up to 1.14 times as long as with `--no-cache` |
-| [planes-hid-a-light-slice](bugs/own-solver/planes-hid-a-light-slice.md) | No plane of a transform shows a light slice, which ended up to 40% off; searching for it failed, and the user now declares the detail; open only for one under the solver's own rounding |
 | [a-pin-at-the-scans-end-cost-views](bugs/screening/a-pin-at-the-scans-end-cost-views.md) | Screening left out sound views in which a dense pin was at the frame's side, and filled a level foil as a gap |
 | [a-small-obstruction-was-solved-as-sample](bugs/screening/a-small-obstruction-was-solved-as-sample.md) | Something that covered a few percent of the frame for some views was solved as sample |
 | [blank-darks](bugs/screening/blank-darks.md) | Blank darks displaced the real ones |

@@ -99,22 +99,29 @@ def _responses(setting: Setting, rng: np.random.Generator) -> np.ndarray:
     return (0.95 * responses).astype("f")
 
 
-def _to_planes(x: np.ndarray) -> np.ndarray:
+def to_planes(x: np.ndarray) -> np.ndarray:
     return fft.dct(x, axis=0, norm="ortho")
 
 
-def _to_slices(planes: Any) -> np.ndarray:
+def to_slices(planes: Any) -> np.ndarray:
     return fft.idct(np.asarray(planes), axis=0, norm="ortho")
 
 
 class Solve:
     """A problem, and its exact answer."""
 
-    def __init__(self, setting: Setting) -> None:
+    def __init__(self, setting: Setting, weights: Any = 1.0) -> None:
+        """`weights` are factors on the operator's planes."""
         self.setting, rng = setting, np.random.default_rng([setting.seed, 1])
         unit = 10 ** rng.uniform(-3, 3)
-        truth, self._responses = unit * _sample(setting, rng), _responses(setting, rng)
+        self._truth = unit * _sample(setting, rng)
+        self._responses = (weights * _responses(setting, rng)).astype("f")
         self.detail = unit * setting.faintness / setting.ratio
+        self.add(0.0)
+
+    def add(self, features: Any) -> None:
+        """Change the sample, and solve exactly."""
+        self._truth = truth = self._truth + features
         self._data = self._normal(truth.astype("f"))
         self._scales = truth.max((1, 2), keepdims=True).astype("f")
         self._exact = self._solve(self._normal, lambda: None)
@@ -149,7 +156,7 @@ class Solve:
         return fft.irfft2(fft.rfft2(planes) * self._responses[which])
 
     def _normal(self, x: np.ndarray) -> np.ndarray:
-        return _to_slices(self._on_planes(_to_planes(x)))
+        return to_slices(self._on_planes(to_planes(x)))
 
     def _solve(self, normal: Apply, tick: Callable[[], Any]) -> np.ndarray:
         how = self.setting.solver, self.setting.prior, self.setting.iterations
@@ -165,31 +172,31 @@ class Solve:
                 .wrap(lambda plane, z, first=first: self._on_planes(plane, first + z))
                 for first in (0, half)
             )
-            return lambda x: _to_slices([*one((p := _to_planes(x))[:half]), *other(p[half:])])
+            return lambda x: to_slices([*one((p := to_planes(x))[:half]), *other(p[half:])])
         operators = [cache.operator("normal", linear=True, **declared) for cache in caches]
         if cut in ("planes", "two clients"):
             each = [operator.wrap(self._on_planes) for operator in operators]
-            return lambda x: _to_slices(
-                [each[z % len(each)](plane, location=z) for z, plane in enumerate(_to_planes(x))]
+            return lambda x: to_slices(
+                [each[z % len(each)](plane, location=z) for z, plane in enumerate(to_planes(x))]
             )
         wrap = operators[0].wrap
         if cut == "chunks":
             on_chunk, ends = wrap(self._on_planes), [(z, z + 3) for z in range(0, shape[0], 3)]
-            return lambda x: _to_slices(
+            return lambda x: to_slices(
                 np.concatenate(
-                    [on_chunk(p[a:b], location=(a, b)) for p in [_to_planes(x)] for a, b in ends]
+                    [on_chunk(p[a:b], location=(a, b)) for p in [to_planes(x)] for a, b in ends]
                 )
             )
         if cut == "flat":
             flat = wrap(lambda planes: self._on_planes(planes.reshape(shape)).ravel())
-            return lambda x: _to_slices(flat(_to_planes(x).ravel()).reshape(shape))
+            return lambda x: to_slices(flat(to_planes(x).ravel()).reshape(shape))
         if cut == "pair":
             pair = wrap(lambda both: tuple(np.split(self._normal(np.concatenate(both)), [1])))
             return lambda x: np.concatenate(pair((x[:1], x[1:])))
         if cut == "spectrum":
             weigh = wrap(lambda spectrum: spectrum * self._responses)
-            return lambda x: _to_slices(
-                fft.irfft2(weigh(fft.rfft2(_to_planes(x), norm="ortho")), norm="ortho")
+            return lambda x: to_slices(
+                fft.irfft2(weigh(fft.rfft2(to_planes(x), norm="ortho")), norm="ortho")
             )
         return wrap(self._normal)
 

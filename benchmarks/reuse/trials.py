@@ -3,6 +3,7 @@
 import time
 from collections.abc import Callable, Iterable, Iterator, Sequence
 from concurrent.futures import Executor, ProcessPoolExecutor
+from functools import cached_property
 from os import sched_getaffinity
 from typing import Any, NamedTuple, TypeVar
 
@@ -31,6 +32,7 @@ from nearhit.scans.volumes.drift import (
     SAMPLE_DRIFT_LIMIT,
     measure_drift,
 )
+from tests.engine.repacked import solves_operator
 
 Result = TypeVar("Result")
 
@@ -85,11 +87,15 @@ class Trial:
         with engine_alone(problem, self.survey, threads_of(self.pool)) as (engine, backend):
             backend.data_term[...] = self.data_term
             if stages:
-                use_stages(backend, self.operator, stages)
+                use_stages(backend, self._convolver, stages)
             backend.prepare(cached=False)
             started = time.perf_counter()
             self.shortening = engine.run().shortening
             return backend.volumes, time.perf_counter() - started
+
+    @cached_property
+    def _convolver(self) -> Operator:
+        return solves_operator(self.geometry)
 
     def output(self, volume: np.ndarray) -> np.ndarray:
         crop = self.geometry.crop
@@ -100,13 +106,13 @@ class Trial:
         return self.output(volume), seconds
 
     def connect(
-        self, streams: int = 1, blend: bool = False, detail: float = 0.0, **options: Any
+        self, streams: int = 1, blend: bool = True, detail: float = 0.0, **options: Any
     ) -> tuple[Any, Any]:
         """A cache of this process, and its split operator for the planes.
 
         The `detail` is by default the contrast of the faintest feature.
         """
-        n, planes = self.geometry.n, self.geometry.planes
+        n, planes = self.geometry.n, self.geometry.convolved_planes
         defaults = {
             "tolerance": DEFAULT_TOLERANCE,
             "iterations": self.case.iterations,
@@ -120,18 +126,16 @@ class Trial:
             locations=planes,
             rows=(0, n),
             shape=(n, 2, n),
-            norm=self.operator.planes.norm,
             streams=streams,
             blend=blend,
             solver="plain-fista",
             detail=detail or np.abs(self.true_contrasts).min(),
-            watch=False,
         )
         return cache, split
 
     def stage(self, cache: Any, split: Any, stream: int = 0) -> PlaneStage:
         def through_cache(v: np.ndarray, out: np.ndarray, compute: Compute) -> None:
-            keys = split.keys(v, self.operator.z.of_row, self.pool)
+            keys = split.keys(v, self._convolver.z.of_row, self.pool)
             split.apply(keys, out, compute, self.pool, stream)
             if stream == 0:
                 cache.next_iteration()
@@ -144,7 +148,7 @@ class Trial:
         with cache:
             volume, seconds = self.solve(self.stage(cache, split))
             stats = split.stats()
-        hits = float(np.mean(stats["streams"][0]["hits"]))
+        hits = stats["hits_local"] / (stats["lookups"] + stats["bypassed"])
         return self.judge(volume, hits, seconds), stats
 
     def problem(self, tolerance: float | None = DEFAULT_TOLERANCE, auto: bool = False) -> Problem:

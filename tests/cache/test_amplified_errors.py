@@ -9,9 +9,6 @@ from scipy.ndimage import gaussian_filter
 
 import nearhit
 from benchmarks.reuse.problems import projection
-from nearhit.cache.policy.declaration import DeclarationCheck
-from nearhit.cache.policy.motion import Motion
-from nearhit.cache.policy.solver_path import SolverPath
 
 pytestmark = pytest.mark.usefixtures("one_blas_thread")
 each_way = pytest.mark.parametrize("way", ["wrap", "split", "unblended"])
@@ -21,7 +18,7 @@ FAINT = 0.01  # the contrast in the faint half
 
 @pytest.fixture(autouse=True)
 def patient(monkeypatch):
-    for module in ("operator_entries", "reader", "split.results"):
+    for module in ("operator_entries", "split.stream"):
         monkeypatch.setattr(f"nearhit.cache.{module}.DEADLINE", 10.0)
 
 
@@ -64,7 +61,7 @@ def blur(x):
     return gaussian_filter(x, 1.5)
 
 
-def drift_of_a_faint_half(solve):
+def drift_of_a_faint_half(solve, faint=FAINT):
     """Under a threshold about a known background. `solve` takes the arguments of `fista`."""
     scan = projection(N, np.arange(12) * np.pi / 12, ramp=False)
 
@@ -75,7 +72,7 @@ def drift_of_a_faint_half(solve):
         return x - np.clip(x - 1, -1e-4, 1e-4)
 
     for seed in range(6):
-        data = normal(1 + (grains(seed) - 1) * np.repeat([0.01, 1], N // 2))
+        data = normal(1 + (grains(seed) - 1) * np.repeat([faint, 1], N // 2))
         found, exact = (each(normal, data, 300, prior=prior)[..., :14] for each in (solve, fista))
         yield (found - exact).std() / exact.std()
 
@@ -124,20 +121,25 @@ def test_nor_are_the_iterations_of_a_later_stage(split):
         assert cache.stats()["hits_local"]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a first leg looks like a solve")
-def test_so_does_one_whose_solve_announces_each_leg_by_itself():
+AS_A_LAST_BIT = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="a change in a last bit moves it as far"
+)
+
+
+@pytest.mark.parametrize("faint", [FAINT, pytest.param(3 * FAINT, marks=AS_A_LAST_BIT)])
+def test_so_does_one_whose_solve_announces_each_leg_by_itself(faint):
     def in_legs(normal, data, iterations, prior):
         with (
-            client("wrap", normal, 50, FAINT) as first,
-            client("wrap", normal, range(50, 300), FAINT) as rest,
+            client("wrap", normal, 50, faint) as first,
+            client("wrap", normal, range(50, 300), faint) as rest,
         ):
             each = iter([first] * 50 + [rest] * 250)
             return fista(lambda x: next(each)(x), data, iterations, prior)
 
-    assert all(drift < 0.02 for drift in drift_of_a_faint_half(in_legs))
+    assert all(drift < 0.02 for drift in drift_of_a_faint_half(in_legs, faint))
 
 
-@each_way
+@pytest.mark.parametrize("way", ["wrap", "split"])
 def test_only_the_last_fifty_results_may_be_inexact(way):
     _, calls = cached(way, blur, blur(grains(0, 1)), 120)
     assert min(k for k, (x, y) in enumerate(calls) if not np.array_equal(y, blur(x))) >= 70
@@ -215,19 +217,6 @@ def test_not_even_a_first_near_miss_passes_where_results_are_very_weak():
 
     _, calls = cached("unblended", normal, normal(grains(0, 1)), 50, step=1 / weights)
     assert all(np.array_equal(y, normal(x)) for x, y in calls)
-
-
-@pytest.mark.parametrize(("change", "blamed"), [(4, False), (12, True)])
-def test_coasting_is_blamed_only_where_a_full_step_would_feel_the_results(change, blamed):
-    """The results change by so many norms for each step, over the iteration squared."""
-    check, path = DeclarationCheck(80), SolverPath()
-    path.seen_steps, path.step, path.has_reused = 2, 1.0, True
-    for t in range(40, 80):
-        kept = 1 - 3 / (t + 1.5)
-        path.motions = [Motion(1, 0, 0, 0, 0), Motion(kept**2, 0, (1 - kept) ** 2, 0, 0)]
-        path.last_slope = change / t**2
-        check.follow_coasting(path, 1.0, t)
-    assert (path.coasting == np.inf) == blamed
 
 
 def drift_under_a_hard_threshold(seed):

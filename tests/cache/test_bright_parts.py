@@ -17,8 +17,7 @@ pytestmark = pytest.mark.usefixtures("one_blas_thread")
 def patient(monkeypatch):
     """On a busy machine late hits would become misses, and change the course."""
     monkeypatch.setattr("nearhit.cache.operator_entries.DEADLINE", 10.0)
-    monkeypatch.setattr("nearhit.cache.reader.DEADLINE", 10.0)
-    monkeypatch.setattr("nearhit.cache.split.results.DEADLINE", 10.0)
+    monkeypatch.setattr("nearhit.cache.split.stream.DEADLINE", 10.0)
 
 
 def test_a_light_layer_on_a_dense_substrate_keeps_its_faint_features():

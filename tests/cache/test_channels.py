@@ -19,7 +19,7 @@ LAYOUTS = {
 
 @pytest.fixture(autouse=True)
 def patient(monkeypatch):
-    for module in ("operator_entries", "reader", "split.results"):
+    for module in ("operator_entries", "split.stream"):
         monkeypatch.setattr(f"nearhit.cache.{module}.DEADLINE", 10.0)
 
 

@@ -10,7 +10,6 @@ import nearhit
 from nearhit.cache.keys.key import Sketch
 from nearhit.cache.local.codes import WHOLE, Table, pass_rows
 from nearhit.cache.local.entry import spans
-from nearhit.cache.local.rows import SealedRows
 from nearhit.cache.remote.fetch import SOCKETS_ONLY_VARIABLE
 from nearhit.cache.store import EntryStore
 from nearhit.cluster.launch import local
@@ -56,14 +55,6 @@ def test_an_undeclared_operator_never_answers_for_a_near_input():
             assert operator.lookup(other, location=number) is None
             hits += operator.lookup(one, location=number) is not None
         assert hits > 250 and cache.stats()["near"] == 1000
-
-
-@each_kind
-def test_a_changed_row_of_a_split_operator_is_found(kind):
-    ones, others = np.stack(list(pairs(kind, 500)), 1)[:, None]
-    sums, place = SealedRows(1, 500), np.arange(1)
-    sums.seal(ones, place)
-    assert [sums.check(each, place).damaged[0] for each in (ones, others)] == [0, 500]
 
 
 @each_kind

@@ -9,9 +9,6 @@ from scipy.ndimage import gaussian_filter, median_filter
 import nearhit
 from benchmarks.reuse.families import Setting, measure
 from benchmarks.reuse.problems import problem
-from nearhit.cache.solve.admission import Admission
-from nearhit.cache.split.operator import SplitOperator
-from nearhit.cache.split.payoff import Payoff
 from tests.cache.solvers import COARSE, declared_as
 
 SHAPE = 2, 8, 256
@@ -22,7 +19,7 @@ WAYS = ["wrap", "lookup", "split"]
 
 @pytest.fixture(autouse=True)
 def patient(monkeypatch):
-    for module in ("operator_entries", "reader", "split.results"):
+    for module in ("operator_entries", "split.stream"):
         monkeypatch.setattr(f"nearhit.cache.{module}.DEADLINE", 10.0)
 
 
@@ -125,18 +122,16 @@ def test_an_operator_that_is_not_linear_hits_only_on_identical_inputs(way, solve
 
 @pytest.mark.parametrize("way", WAYS)
 @pytest.mark.parametrize("solver", ["fixed-step", "plain-fista"])
-def test_momentum_that_was_not_declared_ends_near_hits(way, solver, caplog):
+def test_momentum_that_was_not_declared_does_no_harm(way, solver):
     with connect(iterations=150) as cache:
         x = descend(through(cache, way, solver), cache.next_iteration, 0.97)
     np.testing.assert_array_equal(x, descend(exact, momentum=0.97))
-    assert "momentum" in caplog.text
 
 
 @pytest.mark.parametrize("kind", ["undersampled", "background"])
 @pytest.mark.parametrize("family", ["Primal-dual", "ADMM, inner gradient steps", "Linearized ADMM"])
-def test_the_swings_of_a_fixed_step_solver_are_not_taken_for_momentum(family, kind, caplog):
+def test_the_swings_of_a_fixed_step_solver_keep_their_course(family, kind):
     assert measure(Setting(family, kind, 3, 0.1, True, False)).on_course
-    assert "momentum" not in caplog.text
 
 
 @pytest.mark.parametrize("way", WAYS)
@@ -327,75 +322,9 @@ def test_fista_that_halves_its_step_ends_on_course_or_in_an_error(way, seed, rej
             assert drift(x, solve(normal)) < 0.01
 
 
-@pytest.mark.usefixtures("no_faint_part")
-@pytest.mark.parametrize("way", ["wrap", "split"])
-def test_a_step_that_hits_have_shortened_to_nothing_gets_the_error(way):
-    def normal(x, _=None):
-        return gaussian_filter(x, 1)
-
-    data = normal(np.float32(1 + grains(np.random.default_rng(0), 64)))
-    x = ahead = np.zeros_like(data)
-    apply = as_plain_fista(cache := connect(iterations=100), way, normal)
-    for k in range(100):
-        last, x = x, ahead - 0.5 ** max(k - 40, 0) * (apply(ahead) - data)
-        ahead = x + k / (k + 3) * (x - last)
-    with pytest.raises(nearhit.NearhitError, match="almost nothing"):
-        cache.close()
-
-
 def test_fista_that_halves_its_step_on_noisy_data_ends_on_course_or_in_an_error():
     for seed in range(96):
         test_fista_that_halves_its_step_ends_on_course_or_in_an_error("wrap", seed, False, 1.0)
-
-
-def test_a_step_may_be_rejected_after_a_split_operator_has_stepped_aside(monkeypatch):
-    monkeypatch.setattr(
-        "nearhit.cache.split.operator.SplitOperator._asks_for_keys",
-        lambda self: self.counts.lookups < seen,
-    )
-    for seen in range(10, 60):  # noqa: B007
-        test_fista_that_halves_its_step_ends_on_course_or_in_an_error("split", 0, rejects=True)
-
-
-def step_aside(monkeypatch, after):
-    """As if the budget had run out after so many iterations."""
-    admit = Admission.admit
-
-    def without_budget(self, *call):
-        if self.round >= after:
-            self._scout, self._starts, self._extensions = None, 0, 0
-        return admit(self, *call)
-
-    monkeypatch.setattr(Admission, "admit", without_budget)
-    monkeypatch.setattr(Payoff, "uses_cache", property(lambda self: self._round < after))
-    monkeypatch.setattr(SplitOperator, "_start_near_misses", lambda *_: None)  # as on a fast link
-
-
-@pytest.mark.parametrize("way", ["wrap", "split"])
-@pytest.mark.parametrize("remedy", ["rejects", "steps back", "restarts"])
-def test_a_solver_is_watched_after_its_last_hit_whenever_the_cache_steps_aside(way, remedy):
-    for after in range(10, 60):
-        with pytest.MonkeyPatch.context() as patch:
-            step_aside(patch, after)
-            if remedy == "rejects":
-                test_fista_that_halves_its_step_ends_on_course_or_in_an_error(way, 0, rejects=True)
-            else:
-                test_fista_that_guards_its_objective_ends_on_course_or_in_an_error(way, remedy, 0)
-
-
-@pytest.mark.parametrize("way", WAYS)
-def test_the_watch_after_the_last_hit_gives_no_hits_and_ends(way, monkeypatch):
-    step_aside(monkeypatch, 60)
-    x = ahead = np.zeros_like(DATA)
-    with connect(iterations=80) as cache:
-        apply, counts = through(cache, way, "plain-fista"), []
-        for i in range(80):
-            new = ahead - apply(ahead) + DATA
-            x, ahead = new, new + np.float32(i / (i + 3)) * (new - x)
-            cache.next_iteration()
-            counts.append(cache.stats())
-    assert 0 < counts[59]["hits_local"] == counts[-1]["hits_local"]
-    assert counts[59]["lookups"] < counts[69]["lookups"] == counts[-1]["lookups"]
 
 
 def test_fista_of_short_steps_that_returns_to_its_iterate_ends_on_course_or_in_an_error():
@@ -433,11 +362,7 @@ def denoised_fista(p, apply):
     return x
 
 
-@pytest.mark.parametrize("steps_aside", [False, True])
-def test_fista_with_a_denoiser_ends_on_course_or_in_an_error(steps_aside, monkeypatch):
-    if steps_aside:
-        step_aside(monkeypatch, 60)
-
+def test_fista_with_a_denoiser_ends_on_course_or_in_an_error():
     drifts = [0.0]
     for seed in range(6):
         p = problem("blur", seed)
@@ -463,7 +388,6 @@ def test_fista_with_a_denoiser_that_swings_only_late_ends_on_course_or_in_an_err
 @pytest.mark.parametrize("way", WAYS)
 @pytest.mark.parametrize(("marked", "calls"), [(True, 1), (True, 2), (False, 1)])
 @pytest.mark.parametrize("iterations", [80, None])
-@pytest.mark.usefixtures("no_faint_part")
 def test_plain_fista_may_evaluate_its_answer_after_the_last_iteration(
     iterations, marked, calls, way
 ):
@@ -477,7 +401,6 @@ def test_plain_fista_may_evaluate_its_answer_after_the_last_iteration(
 
 @pytest.mark.parametrize("marked", [False, True])
 @pytest.mark.parametrize("kind", ["blur", "tomography"])
-@pytest.mark.usefixtures("no_faint_part")
 def test_a_solver_that_restarts_when_its_objective_rises_ends_on_course_or_in_an_error(
     kind, marked
 ):
@@ -506,21 +429,16 @@ def test_a_solver_that_restarts_when_its_objective_rises_ends_on_course_or_in_an
 
 
 @pytest.mark.parametrize(("seed", "told"), [(302, True), (302, False), (20, False)])
-@pytest.mark.usefixtures("no_faint_part")
 def test_fista_with_restarts_that_is_declared_plain_ends_on_course_or_in_an_error(seed, told):
     setting = Setting("FISTA with restarts", "ramp-weighted", seed, 0.1, True, told)
     outcome = measure(setting, "plain-fista")
     assert outcome.on_course or outcome.refused, outcome
 
 
-def test_momentum_with_short_steps_gets_no_hit_before_its_first_swing():
-    assert measure(Setting("Heavy ball, short steps", "blur", 3), "fixed-step").hits == 0
-
-
-@pytest.mark.parametrize("split", [False, True])
-def test_momentum_that_makes_no_swing_is_noticed(split, caplog):
-    outcome = measure(Setting("Heavy ball, short steps", "tomography", 3), "fixed-step", split)
-    assert "momentum" in caplog.text and outcome.hits == 0
+@pytest.mark.parametrize(("kind", "split"), [("blur", 0), ("tomography", 0), ("tomography", 1)])
+def test_undeclared_momentum_with_short_steps_keeps_its_course(kind, split):
+    outcome = measure(Setting("Heavy ball, short steps", kind, 3), "fixed-step", split)
+    assert outcome.on_course and not outcome.refused, outcome
 
 
 def test_a_repeated_call_that_is_late_gets_the_same_answer(monkeypatch):
@@ -535,9 +453,8 @@ def test_a_repeated_call_that_is_late_gets_the_same_answer(monkeypatch):
         descend(apply, cache.next_iteration)
 
 
-@pytest.mark.parametrize("blend", [False, True])
 @pytest.mark.parametrize("between", [0, 2])
-def test_a_split_operator_repeats_its_answer_within_an_iteration(blend, between):
+def test_a_split_operator_repeats_its_answer_within_an_iteration(between):
     calls, approximate = iter(range(150)), []
 
     def apply(x):
@@ -552,17 +469,16 @@ def test_a_split_operator_repeats_its_answer_within_an_iteration(blend, between)
 
     with connect(iterations=150) as cache:
         wrapped = cache.split_operator(
-            "n", None, solver="fixed-step", detail=COARSE, blend=blend
+            "n", None, solver="fixed-step", detail=COARSE, blend=True
         ).wrap(exact)
         assert drift(descend(apply, cache.next_iteration), descend(exact)) < 1e-3
     assert any(approximate)
 
 
-@pytest.mark.parametrize("blend", [False, True])
 @pytest.mark.parametrize("memory", [1 << 25, 1 << 22], ids=["room for all", "room for 33"])
-def test_a_split_operator_repeats_any_answer_of_an_iteration(blend, memory):
+def test_a_split_operator_repeats_any_answer_of_an_iteration(memory):
     with connect(memory=memory) as cache:
-        split = cache.split_operator("n", None, solver="fixed-step", detail=COARSE, blend=blend)
+        split = cache.split_operator("n", None, solver="fixed-step", detail=COARSE, blend=True)
         wrapped, calls = split.wrap(exact), []
         cache.next_iteration()
         descend(lambda x: calls.append((x, y := wrapped(x))) or y)

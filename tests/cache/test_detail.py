@@ -13,13 +13,13 @@ from nearhit.cache.adapters import cached_linear_operator
 pytestmark = pytest.mark.usefixtures("one_blas_thread")
 each_way = pytest.mark.parametrize("way", ["wrap", "lookup", "split", "scipy"])
 # The air in a flat vector's planes passes for weak pixels, and ISTA hits only through blends.
-NO_HITS = ("FISTA", "flat"), ("ISTA", "unblended")
+NO_HITS = ("FISTA", "flat"), ("ISTA", "unblended"), ("FISTA", "unblended")
 each_solver = pytest.mark.parametrize("solver", ["plain-fista", "fixed-step"])
 
 
 @pytest.fixture(autouse=True)
 def patient(monkeypatch):
-    for module in ("operator_entries", "reader", "split.results"):
+    for module in ("operator_entries", "split.stream"):
         monkeypatch.setattr(f"nearhit.cache.{module}.DEADLINE", 10.0)
 
 
@@ -144,10 +144,7 @@ def test_an_unchecked_solver_is_refused_a_detail_that_it_would_not_keep(cache, w
         doubling(cache, way, solver="unchecked", detail=1e-3)
 
 
-UNSEEN = pytest.mark.xfail(strict=True, raises=AssertionError, reason="one doesn't see the mean")
-
-
-@pytest.mark.parametrize("cut", ["planes", pytest.param("two clients", marks=UNSEEN)])
+@pytest.mark.parametrize("cut", ["planes", "two clients"])
 def test_a_detail_under_the_solvers_own_rounding_keeps_its_contrast(cut, monkeypatch):
     def alike_slices(setting, rng):
         grains = gaussian_filter(rng.normal(size=(13, 32, 32)), (0, 2, 2)) > 0

@@ -1,67 +1,61 @@
-"""Chunks that change client in every iteration."""
+"""Chunks of a linear operator that change client."""
 
-import time
 from contextlib import ExitStack
 
 import numpy as np
 import pytest
 
 import nearhit
+from nearhit.cache.linear import handover
 from nearhit.cache.remote.fetch import SOCKETS_ONLY_VARIABLE
-from nearhit.cache.solve import handover
 from nearhit.cluster.launch import local
+from tests.cache.chunks import CHUNKS, DECLARED, ITERATIONS, exactly, normal, solve
 from tests.cache.remote_rig import paused
-from tests.cache.solvers import COARSE, drift, fista, normal
+from tests.cache.solvers import drift
 from tests.cache.storage_rig import eventually, scrape
 
-CHUNKS, ITERATIONS = 3, 60
+CLIENTS = 3
 
 
 @pytest.fixture(scope="module")
 def cluster(tmp_path_factory):
-    with local.private(tmp_path_factory.mktemp("cluster"), 3, cache_memory=64 << 20) as up:
+    with local.private(tmp_path_factory.mktemp("cluster"), CLIENTS, cache_memory=64 << 20) as up:
         yield up
 
 
 @pytest.fixture
-def solve(cluster, monkeypatch, request):
-    """FISTA with three clients, which pass each chunk on by `shift` in every iteration."""
+def hits(cluster, monkeypatch, request):
+    """The local and remote hits of a FISTA whose chunks each move with this chance."""
     for module in ("operator_entries", "remote.cluster_side"):
         monkeypatch.setattr(f"nearhit.cache.{module}.DEADLINE", 10.0)
-    monkeypatch.setattr("nearhit.cache.remote.transport.peers.RoundTrip.within", lambda *_: True)
+    monkeypatch.setattr("nearhit.cache.remote.transport.peers.Peer.answers_within", lambda *_: True)
     monkeypatch.setattr("nearhit.cache.remote.fetch.FetchTimes.within", lambda *_: True)
-    monkeypatch.setattr(handover, "_COST", 0.0)
 
-    def run(shift, solver="plain-fista"):
-        options = {
-            "geometry": shift,
-            "tolerance": 0.1,
-            "iterations": ITERATIONS,
-            "cost_rule": False,
-        }
+    def run(chance, differs=lambda client: {}, name=lambda client: None):
+        options = {"job": request.node.name, "geometry": chance, "tolerance": 0.1}
+        owners, random = np.arange(CHUNKS) % CLIENTS, np.random.default_rng(0)
+
+        def many(xs):
+            owners[:] = (owners + (random.random(CHUNKS) < chance)) % CLIENTS
+            results = np.empty_like(xs)
+            for client, operator in enumerate(operators):
+                own = np.flatnonzero(owners == client)
+                results[own] = np.reshape(operator.many(xs[own], own), xs[own].shape)
+            return results
+
         with ExitStack() as stack:
             caches = [
                 stack.enter_context(
-                    nearhit.connect(cluster, job=request.node.name, node=f"node{i}", **options)
+                    nearhit.connect(
+                        cluster, node=f"node{i}", cost_rule=False, **options | differs(i)
+                    )
                 )
-                for i in range(3)
+                for i in range(CLIENTS)
             ]
-            wrapped = [
-                cache.operator("n", True, solver=solver, detail=COARSE).wrap(normal)
-                for cache in caches
-            ]
-            done = []
-
-            def end_iteration():
-                done.append([cache.next_iteration() for cache in caches])
-                time.sleep(0.003)  # as a barrier would
-
-            def apply(x, p):
-                return wrapped[(p + shift * len(done)) % 3](x, p)
-
-            x = fista(apply, end_iteration, CHUNKS, ITERATIONS)
+            operators = [c.linear(normal, **DECLARED, name=name(i)) for i, c in enumerate(caches)]
+            x = solve(many, lambda: [cache.next_iteration() for cache in caches])
             stats = [cache.stats() for cache in caches]
-        assert drift(x, fista(normal, chunks=CHUNKS, iterations=ITERATIONS)) < 0.01
+        assert drift(x, solve(exactly)) < 0.002
         assert max(each["store"]["entries"] for each in stats) <= 4 * CHUNKS
         return [sum(each[name] for each in stats) for name in ("hits_local", "hits_remote")]
 
@@ -69,39 +63,43 @@ def solve(cluster, monkeypatch, request):
 
 
 @pytest.mark.parametrize("sockets", ["", "1"])
-@pytest.mark.parametrize("solver", ["fixed-step", "plain-fista"])
-@pytest.mark.usefixtures("convex_prior")
-def test_a_new_owner_gets_the_hits_that_the_last_would_have(solve, monkeypatch, sockets, solver):
+@pytest.mark.parametrize("chance", [0.2, 1])
+def test_a_new_owner_gets_the_hits_that_the_last_would_have(hits, monkeypatch, sockets, chance):
     monkeypatch.setenv(SOCKETS_ONLY_VARIABLE, sockets)
-    (staying, none), (own, remote) = solve(0, solver), solve(1, solver)
-    assert none == 0 and remote > own
-    assert (
-        own + remote
-        > 0.75 * staying
-        > (0.1 if solver == "plain-fista" else 0.15) * CHUNKS * ITERATIONS
-    )
+    (staying, none), (own, remote) = hits(0), hits(chance)
+    assert none == 0 and remote > 0.5 * chance * staying
+    assert own + remote > 0.9 * staying > 0.45 * CHUNKS * ITERATIONS
 
 
-def test_each_note_replaces_the_last(solve, cluster):
+@pytest.mark.parametrize("what", ["job", "geometry", "name"])
+def test_nothing_follows_a_chunk_into_another_scope(hits, what):
+    if what == "name":
+        assert hits(1, name=str) == [0, 0]
+    else:
+        assert hits(1, lambda client: {what: f"other {client}"}) == [0, 0]
+
+
+def test_each_note_replaces_the_last(hits, cluster):
     before = sum(scrape(member)["keys"] for member in cluster.members())
-    solve(1)
-    limit = before + 3 * 4 * CHUNKS + 8 * CHUNKS  # the clients' entries, and a few notes
+    hits(0.5)
+    limit = before + 2 * CHUNKS
     eventually(lambda: sum(scrape(member)["keys"] for member in cluster.members()) <= limit)
 
 
-@pytest.mark.parametrize("damage", [lambda text: text[:-9], lambda text: b"\x97" + bytes(7)])
-def test_a_note_that_makes_no_sense_costs_only_hits(solve, monkeypatch, damage):
+@pytest.mark.parametrize("damage", [lambda text: text[:-9], lambda text: b"\x96" + bytes(6)])
+def test_a_note_that_makes_no_sense_costs_only_hits(hits, monkeypatch, damage):
     decode = handover._decode
     monkeypatch.setattr(handover, "_decode", lambda text: decode(damage(text)))
-    assert solve(1)[1] == 0
+    assert hits(1) == [0, 0]
 
 
-def test_a_paused_index_costs_only_hits(solve, cluster, monkeypatch):
+def test_a_paused_index_costs_only_hits(hits, cluster, monkeypatch):
     monkeypatch.setattr("nearhit.cache.operator_entries.DEADLINE", 0.05)
     with ExitStack() as stack:
         for member in cluster.members():
             stack.enter_context(paused(member.pids.cache))
-        assert solve(1)[1] == 0
+        own, remote = hits(0.1)
+    assert own > 0 == remote
 
 
 def test_a_scale_may_be_a_numpy_number_when_other_nodes_are_asked(cluster):

@@ -142,7 +142,6 @@ def test_idle_jobs_leave_a_busy_one_its_entries_until_they_need_room(pair):
     idle = [join(0, f"idle{i}") for i in range(3)]
     eventually(lambda: busy.capacity < 64 * MB)
     assert busy.flush(20) and hits(busy, range(50), MB // 4) == 50
-    eventually(lambda: idle[0].assured == 16 * MB)
     eventually(lambda: idle[0].put(scope(0), floats(0), np.zeros(10 * MB, np.uint8)))
 
 

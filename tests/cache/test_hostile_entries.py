@@ -32,9 +32,8 @@ NOTES = [
         for shape in ([999], [-1000], [-1, -1000], [1 << 60], [1000] + [1] * 99)
     ),
     metadata("<f8", [1 << 63, 0]),
-    metadata("<f8", [1000], b"odd"),
     *(
-        metadata("<f8", [1000], b"", b"", [[part]])
+        metadata("<f8", [1000], b"", [[part]])
         for part in (["array", "|O", [1000]], ["array", "<f8", [999]], ["number", "<f8", [1000]])
     ),
     metadata("<f8"),

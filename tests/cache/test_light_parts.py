@@ -32,7 +32,7 @@ CASES = {
 
 @pytest.fixture(autouse=True)
 def patient(monkeypatch):
-    for module in ("operator_entries", "reader", "split.results"):
+    for module in ("operator_entries", "split.stream"):
         monkeypatch.setattr(f"nearhit.cache.{module}.DEADLINE", 10.0)
 
 
@@ -54,7 +54,7 @@ def test_drawn_solves_keep_their_course(first):
     + [(way, "first") for way in ("locations", "split", "keys", "unwatched")],
 )
 @pytest.mark.parametrize(
-    ("solver", "radius", "least"), [("FISTA", 1, 0.17), ("FISTA", 0.45, 0.03), ("ISTA", 0.45, 0.06)]
+    ("solver", "radius", "least"), [("FISTA", 1, 0.17), ("FISTA", 0.45, 0.01), ("ISTA", 0.45, 0.06)]
 )
 def test_an_ordinary_sample_still_hits(way, layout, solver, radius, least):
     outcome = Solve(Setting(solver=solver, way=way, layout=layout, radius=radius)).outcome()

@@ -19,7 +19,7 @@ class Rank:
 
     def __init__(self, store, cost, random, can_hit):
         context = Context(store, b"", 0.1, None, None, range(ITERATIONS), True)
-        self.admission = Admission(context, Counts(), threading.Lock(), id, id, True)
+        self.admission = Admission(context, Counts(), threading.Lock(), id, id)
         self.cost, self.random, self.can_hit, self.misses, self.hits = cost, random, can_hit, 0, []
 
     def call(self, now):
@@ -31,7 +31,8 @@ class Rank:
         admission.time_round(now)
         is_early = admission.iteration < FIRST_HIT - 3  # when no result is stored
         load = [4.0, self.random.uniform(0.5, 1.6), 0.8][min(self.misses, 2)]
-        hit = self.can_hit and admission.iteration >= FIRST_HIT and load <= admission.bearable_load
+        hit = self.can_hit and admission.iteration >= FIRST_HIT and load <= 1
+        hit = hit and admission.is_on_the_beat
         self.misses = 0 if hit else self.misses + 1
         self.hits += [admission.iteration] * hit
         place.streak += 1

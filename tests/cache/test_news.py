@@ -66,7 +66,7 @@ def test_a_solve_gets_new_results_in_time_over_a_network_too_slow_to_ask(tmp_pat
 @pytest.mark.parametrize("solver", [None, "fixed-step"])
 def test_a_solve_takes_anothers_result_for_its_very_input_once(tmp_path, monkeypatch, solver):
     """Its own last result is within the tolerance, but no gate lets that hit so early."""
-    for module in ("operator_entries", "reader"):
+    for module in ("operator_entries", "split.stream"):
         monkeypatch.setattr(f"nearhit.cache.{module}.DEADLINE", 10.0)
     options = {"job": "j", "geometry": {}, "tolerance": 0.1, "cost_rule": False}
     x, computed = floats(0, COUNT), []

@@ -38,6 +38,6 @@ def drift(seed, way):
 
 @pytest.mark.parametrize("way", ["wrap", "split"])
 def test_a_fista_from_a_random_start_keeps_its_course(way, monkeypatch):
-    for module in ("operator_entries", "reader", "split.results"):
+    for module in ("operator_entries", "split.stream"):
         monkeypatch.setattr(f"nearhit.cache.{module}.DEADLINE", 10.0)
     assert max(drift(seed, way) for seed in range(4)) < 0.01

@@ -12,7 +12,7 @@ FREQUENCY = np.hypot(np.fft.fftfreq(N)[:, None], np.fft.rfftfreq(N))
 
 @pytest.fixture(autouse=True)
 def patient(monkeypatch):
-    for module in ("operator_entries", "reader", "split.results"):
+    for module in ("operator_entries", "split.stream"):
         monkeypatch.setattr(f"nearhit.cache.{module}.DEADLINE", 10.0)
 
 

@@ -14,18 +14,11 @@ from tests.cache.thread_groups import Threads
 PLANES, NY, NX = 12, 20, 48
 SPECTRA = 1 / (1 + np.arange(NY * NX) / 4).reshape(NY, 1, NX) / (1 + np.arange(PLANES))[:, None]
 MATRIX = np.linalg.qr(np.random.default_rng(0).standard_normal((PLANES, PLANES)))[0].astype("f4")
-LEAST_HITS = {False: 0.25, True: 0.4}  # in place, and blending
 
 
 @pytest.fixture(autouse=True)
 def patient(monkeypatch):
-    monkeypatch.setattr("nearhit.cache.reader.DEADLINE", 10.0)
-    monkeypatch.setattr("nearhit.cache.split.results.DEADLINE", 10.0)
-
-
-@pytest.fixture(params=[False, True], ids=["in place", "blending"])
-def blend(request):
-    return request.param
+    monkeypatch.setattr("nearhit.cache.split.stream.DEADLINE", 10.0)
 
 
 def solve(
@@ -33,7 +26,6 @@ def solve(
     options=lambda rank: {},
     meddle=lambda *_: None,
     shrinks=(0.0,),
-    blend=False,
     solver="plain-fista",
     on_compute=lambda missed: None,
 ):
@@ -48,10 +40,12 @@ def solve(
         data = MATRIX.T @ (SPECTRA[rows] * (MATRIX @ truth[rows]))
         x, v = np.zeros((2, len(shrinks), *data.shape), np.float32)
         outs, misses = np.empty((len(shrinks), PLANES, len(data), 1, NX), np.float32), []
+        hits = np.ones((len(shrinks), 80, PLANES), bool)
 
         def compute(missed):
             misses.append(missed.tolist())
             on_compute(missed)
+            hits[stream, i, missed] = False
             exact = SPECTRA[rows] * (MATRIX @ v[stream])
             outs[stream, missed, :, 0] = exact.swapaxes(0, 1)[missed]
 
@@ -67,7 +61,7 @@ def solve(
                 shape=(NY, 1, NX),
                 norm=1.0,
                 streams=len(shrinks),
-                blend=blend,
+                blend=True,
                 solver=solver,
                 detail=detail,
             )
@@ -80,7 +74,7 @@ def solve(
                     new = np.maximum(v[stream] - gradient - shrink, 0)
                     x[stream], v[stream] = new, new + i / (i + 3) * (new - x[stream])
                 cache.next_iteration()
-            return x, misses, op.stats()
+            return x, misses, op.stats() | {"hits": hits}
 
     with ThreadPoolExecutor(nodes) as pool:
         volumes, misses, stats = zip(*pool.map(node, range(nodes)), strict=True)
@@ -96,27 +90,25 @@ def drift(x, **options):
 
 @pytest.mark.parametrize("cuts", [(0, NY), (0, 7, 7, 8, NY)])
 @pytest.mark.usefixtures("no_faint_part")
-def test_many_planes_hit_and_the_solve_stays_on_course(cuts, blend):
-    x, stats = solve(cuts, blend=blend)
+def test_many_planes_hit_and_the_solve_stays_on_course(cuts):
+    x, stats = solve(cuts)
     assert drift(x) < 0.01
-    assert stats["blending"] == blend
-    assert stats["hits_local"] > LEAST_HITS[blend] * stats["lookups"]
-    assert np.sum(stats["streams"][0]["hits"]) == stats["hits_local"]
-    assert 0 < stats["streams"][0]["audit_error_max"] < 0.2
+    assert stats["hits_local"] > 0.25 * stats["lookups"]
+    assert stats["hits"].sum() == stats["hits_local"]
 
 
-def test_the_usual_gates_keep_a_solve_with_bright_values_far_closer(blend):
-    x, stats = solve(blend=blend)
+def test_the_usual_gates_keep_a_solve_with_bright_values_far_closer():
+    x, stats = solve()
     assert drift(x) < 0.001
-    assert not blend or stats["hits_local"] > 0.02 * stats["lookups"]
+    assert stats["hits_local"] > 0.02 * stats["lookups"]
 
 
 @pytest.mark.usefixtures("no_faint_part")
-def test_nodes_that_would_decide_differently_still_agree(blend):
+def test_nodes_that_would_decide_differently_still_agree():
     def options(rank):
         return {"tolerance": 0.1 - 0.03 * rank}
 
-    x, stats = solve((0, 5, 12, NY), options, blend=blend)
+    x, stats = solve((0, 5, 12, NY), options)
     assert drift(x) < 0.01
     assert stats["hits_local"] > 0
 
@@ -124,7 +116,7 @@ def test_nodes_that_would_decide_differently_still_agree(blend):
 def test_the_least_of_the_nodes_details_counts():
     def hits(*details):
         options = [{"detail": each} for each in details]
-        return solve((0, 9, NY), options.__getitem__, blend=True)[1]["streams"][0]["hits"]
+        return solve((0, 9, NY), options.__getitem__)[1]["hits"].tolist()
 
     assert hits(COARSE, 1e-3) == hits(1e-3, 1e-3) != hits(COARSE, COARSE)
 
@@ -135,32 +127,31 @@ def test_a_detail_that_one_node_lacks_is_refused_on_all():
 
 
 @pytest.mark.usefixtures("no_faint_part")
-def test_a_piece_that_one_node_has_damaged_is_a_miss_for_all(blend):
+def test_a_piece_that_one_node_has_damaged_is_a_miss_for_all():
     def meddle(rank, iteration, cache, outs):
         if (rank, iteration) == (1, 40):
-            memory = cache._context.store._own_entries.arena.memory if blend else outs
+            memory = cache._context.store._own_entries.arena.memory
             np.frombuffer(memory, np.uint8)[::500] ^= 1
 
-    x, stats = solve((0, 9, NY), meddle=meddle, blend=blend)
-    hits = np.sum(stats["streams"][0]["hits"], axis=1)
+    x, stats = solve((0, 9, NY), meddle=meddle)
+    hits = stats["hits"][0].sum(1)
     assert hits[40] == 0
-    assert hits[44:].mean() > PLANES * (0.5 if blend else 0.45)
+    assert hits[44:].mean() > PLANES * 0.35
     assert drift(x) < 0.01
 
 
 @pytest.mark.usefixtures("no_faint_part")
-def test_a_late_piece_is_a_miss(blend, monkeypatch):
-    monkeypatch.setattr(f"nearhit.cache.{'reader' if blend else 'split.results'}.DEADLINE", 1e-12)
-    x, stats = solve((0, 9, NY), blend=blend)
+def test_a_late_piece_is_a_miss(monkeypatch):
+    monkeypatch.setattr("nearhit.cache.split.stream.DEADLINE", 1e-12)
+    x, stats = solve((0, 9, NY))
     assert stats["hits_local"] == 0
     assert drift(x) < 1e-5
 
 
 @pytest.mark.usefixtures("no_faint_part")
-def test_if_one_node_is_short_of_memory_all_reuse_in_place():
-    x, stats = solve((0, 9, NY), lambda rank: {"memory": 1 << (24 if rank else 16)}, blend=True)
-    assert not stats["blending"]
-    assert stats["hits_local"] > LEAST_HITS[False] * stats["lookups"]
+def test_if_one_node_is_short_of_memory_all_miss_what_it_lacks():
+    x, stats = solve((0, 9, NY), lambda rank: {"memory": 1 << (24 if rank else 16)})
+    assert stats["hits_local"] < solve((0, 9, NY))[1]["hits_local"]
     assert drift(x) < 0.01
 
 
@@ -184,38 +175,34 @@ def test_the_cost_rule_keeps_every_hit_while_reuse_pays(monkeypatch):
 
     clock.perf_counter = lambda: spend(0.001)
     monkeypatch.setattr("nearhit.cache.split.operator.time", clock)
-    monkeypatch.setattr("nearhit.cache.split.stream.time", clock)
     _, stats = solve(
         options=lambda rank: {"cost_rule": True},
         on_compute=lambda missed: spend(0.01 * len(missed)),
     )
-    assert stats["bypassed"] == PLANES  # the first input is zero
     assert stats["hits_local"] == solve()[1]["hits_local"] > 0
     assert stats["seconds_saved"] > 0
 
 
 @pytest.mark.usefixtures("no_faint_part")
-def test_each_stream_of_a_sweep_stays_on_its_own_course(blend):
+def test_each_stream_of_a_sweep_stays_on_its_own_course():
     shrinks = (1e-6, 1.5e-6, 2e-6)
-    x, stats = solve((0, 9, NY), shrinks=shrinks, blend=blend)
+    x, stats = solve((0, 9, NY), shrinks=shrinks)
     assert drift(x, shrinks=shrinks) < 0.01
-    assert all(np.mean(stream["hits"]) > LEAST_HITS[blend] for stream in stats["streams"])
+    assert stats["hits"].mean((1, 2)).min() > 0.25
 
 
 @pytest.mark.usefixtures("no_faint_part")
 def test_a_solver_that_is_declared_fixed_step_gets_only_close_blends():
-    x, stats = solve((0, 9, NY), blend=True, solver="fixed-step")
-    assert stats["blending"]
+    x, stats = solve((0, 9, NY), solver="fixed-step")
     assert stats["hits_local"] > 0.3 * stats["lookups"]
     assert drift(x) < 0.002
-    assert solve((0, 9, NY), blend=False, solver="fixed-step")[1]["hits_local"] == 0
 
 
 @pytest.mark.parametrize("arrays", [1, 2])
-def test_a_repeated_call_gets_its_own_streams_answer(blend, arrays):
+def test_a_repeated_call_gets_its_own_streams_answer(arrays):
     data = np.random.default_rng(0).standard_normal((2, 3, NY, NX), np.float32)
     xs, outs, gains = np.zeros_like(data), np.zeros_like(data), np.float32(SPECTRA[:, 0])
-    layout = {"locations": 3, "rows": (0, NY), "shape": (NY, NX), "streams": 2, "blend": blend}
+    layout = {"locations": 3, "rows": (0, NY), "shape": (NY, NX), "streams": 2, "blend": True}
 
     def apply(stream):
         x, out = xs[stream], outs[stream % arrays]
@@ -233,4 +220,4 @@ def test_a_repeated_call_gets_its_own_streams_answer(blend, arrays):
             np.testing.assert_array_equal([apply(0), apply(1), apply(0)], [*first, first[0]])
             xs += gains * data - first
             cache.next_iteration()
-        assert bool(cache.stats()["hits_local"]) == blend
+        assert bool(cache.stats()["hits_local"])

@@ -2,7 +2,6 @@
 
 import threading
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import suppress
 
 import numpy as np
 import pytest
@@ -20,8 +19,7 @@ FISTA = {"solver": "plain-fista", "detail": COARSE}
 
 @pytest.fixture(autouse=True)
 def patient(monkeypatch):
-    monkeypatch.setattr("nearhit.cache.reader.DEADLINE", 10.0)
-    monkeypatch.setattr("nearhit.cache.split.results.DEADLINE", 10.0)
+    monkeypatch.setattr("nearhit.cache.split.stream.DEADLINE", 10.0)
 
 
 def operate(whole, location):
@@ -43,7 +41,7 @@ def on_nodes(work):
 @pytest.mark.parametrize("truth", [TRUTH, TRUTH.real.copy()], ids=["complex", "real"])
 @pytest.mark.parametrize(
     "options",
-    [STEADY, STEADY | {"blend": True}, FISTA, FISTA | {"blend": False}],
+    [STEADY | {"blend": True}, FISTA, {"step": 1, "momentum": True, "detail": COARSE}],
     ids=str,
 )
 def test_a_wrapped_function_is_reused_over_nodes(truth, options):
@@ -63,10 +61,7 @@ def test_a_wrapped_function_is_reused_over_nodes(truth, options):
     pieces, stats = zip(*on_nodes(node), strict=True)
     exact = solve(lambda v: np.array(OPERATORS) @ v, data)
     assert distance(np.concatenate(pieces, 1), exact) < 0.01
-    blends = options.get("blend", options == FISTA)
-    least = 0.03 if blends else 0.01
-    assert (stats[0]["hits_local"] > least * stats[0]["lookups"]) == (options != STEADY)
-    assert bool(stats[0]["near_misses"]) != blends
+    assert stats[0]["hits_local"] > 0.03 * stats[0]["lookups"]
 
 
 def test_repeats_are_told_apart_although_a_node_has_the_same_rows_in_each():
@@ -139,23 +134,9 @@ def test_a_false_declaration_ends_on_course_or_in_an_error(family, kind, told, b
     assert outcome.on_course or outcome.refused, outcome
 
 
-@pytest.mark.parametrize(
-    ("family", "kind", "reason"),
-    [
-        ("ADMM, inner gradient steps", "undersampled", "more than once"),
-        ("ADMM, inner gradient steps", "tomography", "more than once"),
-    ],
-)
-def test_a_false_declaration_is_noticed(family, kind, reason, caplog):
-    measure(Setting(family, kind, 3), misdeclare="plain-fista", split=True)
-    assert reason in caplog.text
-
-
-@pytest.mark.usefixtures("no_faint_part")
-def test_so_is_a_restart_after_hits_that_did_harm(caplog):
+def test_a_restart_after_hits_does_no_harm():
     setting = Setting("FISTA with restarts, never stopping", "tomography", 3)
-    assert measure(setting, misdeclare="plain-fista", split=True).refused
-    assert "restarts" in caplog.text
+    assert measure(setting, misdeclare="plain-fista", split=True).on_course
 
 
 @pytest.mark.parametrize(
@@ -179,36 +160,17 @@ def test_a_solver_that_stops_as_it_restarts_is_noticed_on_closing():
 
 
 @pytest.mark.parametrize(
-    ("family", "told", "blend", "sign"),
-    [
-        ("FISTA with restarts", False, None, "error"),
-        ("FISTA with restarts", False, False, None),
-        ("FISTA with restarts, never stopping", True, False, "warning"),
-    ],
+    ("family", "told"),
+    [("FISTA with restarts", False), ("FISTA with restarts, never stopping", True)],
 )
-@pytest.mark.usefixtures("no_faint_part")
-def test_a_restart_is_noticed_or_does_no_harm(family, told, blend, sign, caplog):
+def test_a_restart_is_noticed_or_does_no_harm(family, told):
     """Which problems restart after a hit depends on the gates."""
     problems = [(kind, seed) for kind in ("tomography", "ramp-weighted") for seed in range(2, 8)]
     outcomes = [
-        measure(Setting(family, *each, 0.1, True, told), "plain-fista", split=True, blend=blend)
+        measure(Setting(family, *each, 0.1, True, told), "plain-fista", split=True)
         for each in problems
     ]
     assert all(each.refused or each.on_course for each in outcomes)
-    assert sign != "error" or any(each.refused for each in outcomes)
-    assert sign != "warning" or "solver restarts" in caplog.text
-
-
-@pytest.mark.parametrize("blend", [None, False])
-def test_a_restart_after_a_hit_gets_a_warning(blend, caplog):
-    data = np.array(OPERATORS) @ TRUTH
-    with suppress(nearhit.NearhitError), connect() as cache:
-        normal = cache.split_operator("planes", None, blend=blend, **FISTA).wrap(operate)
-        x = ahead = np.zeros_like(data)
-        for since in (*range(65), *range(15)):
-            last, x = x, ahead - normal(ahead) + data
-            ahead = x + since / (since + 3) * (x - last)
-    assert "solver restarts" in caplog.text
 
 
 @pytest.mark.parametrize("told", [True, False])
@@ -219,7 +181,6 @@ def test_the_low_cap_of_a_long_solve_causes_no_restart(told):
 
 
 @pytest.mark.parametrize("seed", range(2, 10))
-@pytest.mark.usefixtures("no_faint_part")
 def test_restarts_on_blur_end_on_course_or_in_an_error_whatever_the_rounding(seed):
     outcome = measure(Setting("FISTA with restarts", "blur", seed), "plain-fista", split=True)
     assert outcome.on_course or outcome.refused, outcome

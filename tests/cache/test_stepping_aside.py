@@ -12,7 +12,6 @@ import nearhit
 from nearhit import libc
 from nearhit.cache.context import Context
 from nearhit.cache.keys.key import Sketch
-from nearhit.cache.policy.budget import ProbeSchedule
 from nearhit.cache.policy.counts import Counts
 from nearhit.cache.solve.admission import Admission
 from tests.cache.solvers import COARSE
@@ -31,11 +30,9 @@ class Roomy:
 class Client:
     """Its computations take a second. A location can hit after `warming` calls in a row."""
 
-    def __init__(self, rounds, told, warming=2, declared=False):
+    def __init__(self, rounds, told, warming=2):
         context = Context(Roomy(), b"", 0.1, None, None, range(rounds) if told else None, True)
-        self.admission = Admission(
-            context, Counts(), threading.Lock(), [].append, [].append, declared
-        )
+        self.admission = Admission(context, Counts(), threading.Lock(), [].append, [].append)
         self.warming = warming
 
     def call(self, location, miss, hit=None, hopeless=False):
@@ -113,22 +110,8 @@ def test_hits_that_start_only_after_a_long_run_of_calls_are_found(overhead):
     assert run(16, overhead, lambda i: float(i >= 14), 80, True, warming=4) < 0.4 + overhead
 
 
-@pytest.mark.parametrize("overhead", [0.1, 0.2, 0.35])
-@pytest.mark.parametrize("told", [False, True])
-@pytest.mark.parametrize("needed", [12, 99])
-def test_a_declared_solver_is_followed_until_it_is_believed(overhead, told, needed):
-    """Nothing hits until one location has had the `needed` calls in a row. Early steps are long."""
-    client, believed, total = Client(80, told, declared=True), False, 0.0
-    for i in range(80):
-        for p in range(16):
-            total += client.call(p, overhead, overhead if believed else None, hopeless=i < 8)
-        believed |= any(place.streak >= needed for place in client.admission.places.values())
-        client.admission.next_iteration()
-    assert total / (80 * 16) < (0.23 + 0.85 * overhead if needed < 80 else 1.026)
-
-
 def test_repeated_inputs_are_found_at_once_although_the_first_locations_have_none():
-    client, total = Client(0, False, warming=1, declared=True), 0.0
+    client, total = Client(0, False, warming=1), 0.0
     for _ in range(8):
         total += sum(client.call(p, 0.2) for p in range(40))
         total += sum(client.call(p, 0.2, hit) for p in range(40, 80) for hit in (None, 0.1, 0.1))
@@ -340,47 +323,6 @@ def test_seconds_saved_is_what_the_caller_gained(monkeypatch, way):
     assert claimed == pytest.approx(60 * 10 + 20 - clock[0], rel=0.25) and claimed > 400
 
 
-@pytest.mark.usefixtures("no_faint_part")
-def test_clients_in_lockstep_renew_their_results_in_the_same_iterations(monkeypatch):
-    """Each result serves for one more step, and the clients' first hits come a step apart."""
-    clock, computed = [0.0], np.zeros((2, 40))
-    monkeypatch.setattr("nearhit.cache.policy.reuse._SHORT_SOLVE", 1)
-    monkeypatch.setattr(time, "perf_counter", lambda: clock[0])
-    monkeypatch.setattr("nearhit.cache.operator_entries.DEADLINE", 10.0)
-    start, heading = np.random.default_rng(0).standard_normal((2, 2048))
-
-    def compute(x):
-        clock[0] += 1
-        computed[late, i] = 1
-        return np.longdouble(2) * x  # a type that is never blended
-
-    for late in (0, 1):
-        with nearhit.connect(None, job="j", geometry={}, tolerance=0.1, iterations=40) as cache:
-            wrapped = cache.operator("f", linear=True, solver="plain-fista", detail=COARSE).wrap(
-                compute
-            )
-            for i in range(40):
-                if i >= late:
-                    wrapped(start + 1e-3 * i * heading, location=0)
-                cache.next_iteration()
-    assert computed[:, 8:].max(0).mean() == 0.5
-
-
-@pytest.mark.parametrize("jumping", [False, True])
-def test_a_split_operator_waits_for_hits_only_while_its_inputs_head_somewhere(monkeypatch, jumping):
-    """Only the clock's own readings move it, so using the cache costs far more than computing."""
-    monkeypatch.setattr(time, "perf_counter", count().__next__)
-    start, heading, *noise = np.random.default_rng(0).standard_normal((82, 3, 8, 64), np.float32)
-    with nearhit.connect(None, job="j", geometry={}, tolerance=0.001, iterations=80) as cache:
-        layout = {"locations": 3, "rows": (0, 8), "shape": (8, 64), "blend": False}
-        split = cache.split_operator("f", None, solver="plain-fista", detail=COARSE, **layout)
-        for i in range(80):
-            x = start + (noise[i] if jumping else i * heading)
-            split.apply(split.keys_of(x), np.zeros_like(x), lambda missed: None)
-            cache.next_iteration()
-        assert cache.stats()["lookups"] == 3 * (3 if jumping else 12)
-
-
 @pytest.mark.parametrize("solver", ["fixed-step", "plain-fista"])
 @pytest.mark.parametrize("useful", [False, True])
 @pytest.mark.usefixtures("no_faint_part")
@@ -400,9 +342,9 @@ def test_a_split_operator_gains_or_steps_aside(monkeypatch, solver, useful):
     monkeypatch.setattr(Sketch, "of_rows", keyed)
     start, heading, *noise = np.random.default_rng(0).standard_normal((82, 3, 8, 64), np.float32)
     with nearhit.connect(None, job="j", geometry={}, tolerance=0.1, iterations=80) as cache:
-        apply = cache.split_operator(
-            "f", None, solver=solver, detail=COARSE, blend=solver == "fixed-step"
-        ).wrap(double)
+        apply = cache.split_operator("f", None, solver=solver, detail=COARSE, blend=True).wrap(
+            double
+        )
         for i in range(80):
             apply(start + (np.float32(1e-3 * i) * heading if useful else noise[i]))
         stats = cache.stats()["operators"]["f"]
@@ -422,29 +364,3 @@ def test_every_resting_location_is_tried_again_within_32_iterations():
             tried[p] = i if client.call(p, 0.2) > 1 else last
         client.admission.next_iteration()
     assert max(rests) <= 33
-
-
-@pytest.mark.parametrize("first_hit", [16, 22])
-def test_a_fista_whose_chunks_move_can_still_afford_its_first_hit(first_hit):
-    """Some chunk needs 14 calls in a row, at whichever clients, before any can hit."""
-    believed = False
-    team, streaks, total = [Client(80, True, 0, declared=True) for _ in range(4)], Counter(), 0.0
-    for i in range(80):
-        for rank, client in enumerate(team):
-            for p in range(first := (rank + i) % 4 * 8, first + 8):
-                hit = 0.15 if believed and streaks[p] >= 4 else None
-                total += (seconds := client.call(p, 0.15, hit, hopeless=i < 12))
-                streaks[p] = streaks[p] + 1 if seconds != 1 else 0
-            client.admission.next_iteration()
-            client.admission.moving = True
-        believed |= i >= first_hit and max(streaks.values()) >= 14
-    assert total < 0.6 * 80 * 32
-
-
-def test_a_location_rests_while_its_errors_are_far_over_their_cap():
-    schedule = ProbeSchedule()
-    assert not schedule.wait_for(10, 3) and schedule.resume == 0
-    assert schedule.wait_for(10, 10) and 20 <= schedule.resume < 25
-    assert schedule.wait_for(30, np.inf) and schedule.resume == 30 + 32
-    schedule.record(75, work=1, gain=0.9)
-    assert not schedule.wait_for(76, 100)

@@ -67,16 +67,14 @@ def test_a_blend_is_the_weighted_sum(store, dtype, count, depth):
     np.testing.assert_allclose(out, np.tensordot(weights, payloads, 1), atol=2e-6)
 
 
-def test_batches_in_a_pool_give_each_item_its_own_answer(store):
+def test_batches_give_each_item_its_own_answer(store):
     payloads = floats(0, 80 * 65536).reshape(80, -1)
     keys, outs = payloads[:, :512], np.empty_like(payloads)
-    with ThreadPoolExecutor(3) as pool:
-        entries = store.put_many([scope(i) for i in range(80)], keys, payloads, pool=pool)
-        store._own_entries.arena.memory[EXTENT.unpack(entries[7].extents)[0]] ^= 1
-        sets, weights = [[entry, entry] for entry in entries], np.tile([3.0, -1.0], (80, 1))
-        good = store.blend_many(sets, weights, list(outs), pool, soon())
+    entries = store.put_many([scope(i) for i in range(80)], keys, payloads)
+    store._own_entries.arena.memory[EXTENT.unpack(entries[7].extents)[0]] ^= 1
+    good = np.array(store.read_many(entries, list(outs), soon()))
     assert np.flatnonzero(~good).tolist() == [7]
-    np.testing.assert_allclose(outs[good], 2 * payloads[good], atol=1e-5)
+    np.testing.assert_array_equal(outs[good], payloads[good])
     assert not entries[7].stored
 
 

@@ -61,7 +61,7 @@ def test_a_round_ends_once_although_two_threads_see_its_end():
             pass
 
     context = Context(EntryStore(None, "j"), b"", 0.1, None, None, None, True)
-    admission = Admission(context, Counts(), threading.Lock(), [].append, [].append, False)
+    admission = Admission(context, Counts(), threading.Lock(), [].append, [].append)
     for site in "ab":
         admission.admit((site,), False)
     admission.lock = Contested()

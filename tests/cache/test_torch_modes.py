@@ -41,7 +41,7 @@ MODES = [
 
 @pytest.mark.parametrize("as_given", [torch.clone, torch.Tensor.numpy], ids=["tensor", "array"])
 def test_each_setting_has_its_own_results(as_given, monkeypatch):
-    for module in ("operator_entries", "reader"):
+    for module in ("operator_entries", "split.stream"):
         monkeypatch.setattr(f"nearhit.cache.{module}.DEADLINE", 10.0)
     matrix = torch.linspace(0, 1, 64).reshape(8, 8)
 

@@ -12,8 +12,6 @@ import pytest
 import nearhit
 from nearhit.cache.keys.geometry import identity_of
 from nearhit.cache.keys.scope import digest
-from nearhit.cache.policy import energy
-from nearhit.cache.split.near_misses import Stages
 from tests.cache.solvers import COARSE
 
 SHAPE = 1, 8, 256
@@ -25,7 +23,7 @@ STEADY = {"solver": "fixed-step", "detail": COARSE}
 
 @pytest.fixture(autouse=True)
 def patient(monkeypatch):
-    for module in ("operator_entries", "reader", "split.results"):
+    for module in ("operator_entries", "split.stream"):
         monkeypatch.setattr(f"nearhit.cache.{module}.DEADLINE", 10.0)
 
 
@@ -69,7 +67,10 @@ def test_a_function_that_overwrites_its_input_does_not_spoil_later_blends(way):
 
 
 def test_an_audit_sees_the_result_that_a_hit_would_have_returned(monkeypatch):
-    monkeypatch.setattr(energy, "correct", lambda blend, *_: np.multiply(blend, 1.5, out=blend))
+    monkeypatch.setattr(
+        "nearhit.cache.policy.energy.corrected",
+        lambda fit, *_: fit._replace(weights=[1.5 * each for each in fit.weights]),
+    )
     start, heading = np.random.default_rng(1).random((2, *SHAPE))
     with connect() as cache:
         wrapped = cache.operator("n", linear=True, **STEADY).wrap(lambda x: GAINS * x)
@@ -220,42 +221,11 @@ def test_a_call_that_is_repeated_within_an_iteration_gets_the_same_bits(between)
 
 
 @pytest.mark.parametrize("size", [1e-30, 1e25])
-def test_near_misses_keep_results_of_any_size(size):
+def test_a_split_operator_keeps_results_of_any_size(size):
     with connect(iterations=150) as cache:
         split = cache.split_operator("n", None, **STEADY)
         wrapped = split.wrap(lambda x, _: np.float32(size) * (GAINS[0] * x))
         assert descend(lambda x: wrapped(x) / np.float32(size), cache) < 1e-3
-
-
-@pytest.mark.parametrize("mishap", ["no stages", "no stages at first", "exception"])
-def test_near_misses_stay_right_after_a_call_that_took_another_way(mishap):
-    out, calls, failures = np.zeros_like(DATA), iter(range(1000)), [KeyError()]
-
-    def exchange(locations, source, work, target):
-        for p in locations:
-            work(p, source[p].copy(), target[p])
-
-    def apply(x):
-        def operate(p, whole):
-            if mishap == "exception" and call == 31 and failures:
-                raise failures.pop()
-            whole *= GAINS[p]
-
-        def compute(missed):
-            out[missed] = (GAINS * x)[missed]
-
-        call, stages = next(calls), Stages(lambda _, take: take(slice(None), x), exchange, operate)
-        stages = None if call == {"no stages": 31, "no stages at first": 1}.get(mishap) else stages
-        try:
-            op.apply(op.keys_of(x), out, compute, stages=stages)
-        except KeyError:
-            op.apply(op.keys_of(x), out, compute, stages=stages)
-        return out.copy()
-
-    with connect(iterations=60) as cache:
-        op = cache.split_operator("n", None, locations=1, rows=(0, 8), shape=SHAPE[1:], **STEADY)
-        assert descend(apply, cache, 60) < 2e-5
-        assert cache.stats()["near_misses"] > 20
 
 
 def test_a_hit_fills_a_tensor_of_inference_mode():

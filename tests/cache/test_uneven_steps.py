@@ -17,7 +17,7 @@ SCAN = projection(N, np.radians(np.arange(0, 180, 3)), ramp=False)
 
 @pytest.fixture(autouse=True)
 def patient(monkeypatch):
-    for module in ("operator_entries", "reader", "split.results"):
+    for module in ("operator_entries", "split.stream"):
         monkeypatch.setattr(f"nearhit.cache.{module}.DEADLINE", 10.0)
 
 
@@ -49,8 +49,8 @@ def test_a_solver_with_longer_steps_at_the_edge_of_a_beam_keeps_its_course(way, 
             )
         x, stats = solve(operator.wrap(normal), cache.next_iteration), cache.stats()
     exact = solve(normal, lambda: None)
-    assert np.std(x - exact) < 0.01 * np.std(exact), stats["near_misses"]
-    assert stats["hits_local"] or way == "split" or (solver, falloff) == ("plain-fista", 1000)
+    assert np.std(x - exact) < 0.01 * np.std(exact)
+    assert stats["hits_local"] or way == "split" or solver == "plain-fista"
 
 
 def worst_pixel(seed):
@@ -87,8 +87,8 @@ def test_no_single_pixel_moves_by_much_of_the_detail_under_steps_that_differ_by_
     assert error < 0.08 and hits > 5
 
 
-def split_drift(normal, step, truth, rounds=True):
-    """Of FISTA through near misses, with the mean removed."""
+def split_drift(normal, step, truth):
+    """Of FISTA through a split operator, with the mean removed."""
 
     def solve(apply, tick):
         x = ahead = np.zeros_like(data)
@@ -101,11 +101,8 @@ def split_drift(normal, step, truth, rounds=True):
     data = normal(truth)
     options = {"tolerance": 0.1, "iterations": ITERATIONS, "cost_rule": False}
     with nearhit.connect(None, job="j", geometry={}, **options) as cache:
-        operator = cache.split_operator(
-            "normal", None, solver="plain-fista", detail=COARSE, blend=False
-        )
+        operator = cache.split_operator("normal", None, solver="plain-fista", detail=COARSE)
         x = solve(operator.wrap(normal), cache.next_iteration)
-        assert cache.stats()["near_misses"] or not rounds
     exact = solve(normal, lambda: None)
     return np.std(x - exact) / np.std(exact)
 
@@ -123,8 +120,7 @@ def test_a_few_or_interleaved_weak_pixels_keep_their_course(where, weakness):
         return (gain * gaussian_filter(gain * x, 1, axes=(-2, -1))).astype("f")
 
     steps = 1 / np.maximum(normal(np.ones_like(TRUTH)), 1e-12)
-    # Pixels that never move look as if a bound held them, which may leave no near misses.
-    assert split_drift(normal, steps.__mul__, TRUTH, rounds=weakness > 0) < 0.01
+    assert split_drift(normal, steps.__mul__, TRUTH) < 0.01
 
 
 @pytest.mark.parametrize("floor", [1e-2, 1e-3])

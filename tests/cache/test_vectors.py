@@ -1,51 +1,40 @@
-"""The native arithmetic on a few keys, against NumPy's."""
+"""The native arithmetic on a few keys and the passes of a planned miss, against NumPy's."""
 
 import numpy as np
 import pytest
 from numpy.testing import assert_allclose
 
 from nearhit.cache.native import _vectors
-from nearhit.cache.policy.gates import compare_results, fit_blends, inner_products
-from nearhit.cache.policy.solver_path import SolverPath
+from nearhit.cache.policy.gates import fit_blend
 
-KEYS = np.cumsum(np.random.default_rng(0).standard_normal((6, 3, 128), np.float32), 0) + 9
-
-
-@pytest.mark.parametrize("radius", [1.0, 13.0, 18.0, 99.0])
-@pytest.mark.parametrize("linear", [False, True])
-def test_one_key_is_fitted_as_an_array_of_one(radius, linear):
-    keys = KEYS[:5, 0]
-    one = fit_blends(_vectors.gram(list(keys)), radius, linear)
-    many = fit_blends(inner_products(keys[None, 0], keys[None, 1:]), radius, linear)
-    for own, expected in zip(one, many, strict=True):
-        assert_allclose(np.ravel(own), np.ravel(expected), rtol=1e-8)
+KEYS = np.cumsum(np.random.default_rng(0).standard_normal((5, 130), np.float32), 0) + 9
 
 
-def test_a_result_has_its_size_even_if_nothing_is_known_of_the_entries():
-    unknown = np.full(128, np.nan, np.float32)
-    error, change, size = compare_results(KEYS[0, 0], [unknown], [1.0], 0)
-    assert np.isnan([error, change]).all()
-    assert size == pytest.approx(np.sum(KEYS[0, 0] ** 2))
+def test_a_gram_matrix_takes_arrays_and_bytes():
+    assert_allclose(_vectors.gram([KEYS[0].tobytes(), *KEYS[1:]]), KEYS.astype(float) @ KEYS.T)
 
 
-@pytest.mark.parametrize("locations", [None, 3])
-def test_a_path_has_the_steps_heading_and_momentum_of_its_keys(locations):
-    keys, path = KEYS if locations else KEYS[:, 0], SolverPath(locations)
-    assert not np.any(path.follow(keys[0]))
-    heading, momentum, last = None, 0, 0
-    for key, step in zip(keys[1:], np.diff(keys, axis=0), strict=True):
-        length = np.linalg.norm(step, axis=-1, keepdims=True)
-        heading = step / length if heading is None else 0.25 * step / length + 0.75 * heading
-        momentum = (momentum + step) / 2
-        vectors = step, length * heading, step - last, momentum, step - momentum
-        assert_allclose(path.follow(key), np.square(vectors).sum(-1), rtol=1e-5)
-        assert_allclose(_vectors.moments(path.change), [np.sum(step**p) for p in (2, 4)], 1e-5)
-        last = step
-
-
-@pytest.mark.parametrize(
-    "keys", [[], [KEYS[0, 0]] * 18, [KEYS[0, 0], KEYS[0, 0, 1:]], [np.zeros(8)]]
-)
+@pytest.mark.parametrize("keys", [[], [KEYS[0], KEYS[1, 1:]], [KEYS[0].astype(float)], [b""] * 9])
 def test_keys_that_do_not_fit_are_refused(keys):
-    with pytest.raises(ValueError, match="unlike, or too many"):
+    with pytest.raises(ValueError, match="keys"):
         _vectors.gram(keys)
+
+
+def test_a_dim_input_is_fitted_by_stored_inputs_that_lie_on_one_line():
+    fit = fit_blend(_vectors.gram([np.float32(size) * KEYS[0] for size in (1e-9, 1, 2, 3)]))
+    assert abs(np.dot(fit.weights, [1, 2, 3])) < 1e-4 and fit.residual < 1e-3
+
+
+@pytest.mark.parametrize("dtype", "fd")
+@pytest.mark.parametrize("size", [0, 1, 37, 40_003])
+def test_a_miss_aims_ahead_and_finds_the_largest_change(dtype, size):
+    now, last, out = np.random.default_rng(size).standard_normal((3, size)).astype(dtype)
+    _vectors.aim(out, now, last, 1.5)
+    assert_allclose(out, now + 1.5 * (now - last), atol=1e-5)
+    assert _vectors.peak(now, last) == np.abs(now - last).max(initial=0)
+
+
+def test_unlike_arrays_are_not_aimed_at_or_compared():
+    with pytest.raises(ValueError, match="one size"):
+        _vectors.aim(np.zeros(3), np.zeros(3), np.zeros(2), 1.0)
+    assert _vectors.peak(np.zeros(2), np.zeros(4, "f")) == np.inf

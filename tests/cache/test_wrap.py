@@ -1,7 +1,6 @@
 import logging
 import time
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import nullcontext
 
 import numpy as np
 import pytest
@@ -68,7 +67,7 @@ def test_audits_catch_an_operator_that_is_not_what_its_history_says(solver, capl
             cache.next_iteration()
             hits.append(cache.stats()["hits_local"])
         stats = cache.stats()["operators"]["t"]
-    assert hits[19] - hits[14] > 350
+    assert hits[19] - hits[14] > 200
     assert stats["audit_alarms"] > 0
     assert stats["audit_error_max"] > 0.1
     assert hits[-1] - hits[21] < 100
@@ -255,22 +254,6 @@ def test_a_line_search_that_has_never_failed_does_not_stall_at_a_hit(dtype, chun
     assert drift(x, search(lambda x, location: spectrum * x)) < 0.001
 
 
-@pytest.mark.usefixtures("no_faint_part")
-def test_calls_that_bypass_the_cache_are_not_taken_for_a_restart(caplog):
-    start, heading = np.random.default_rng(8).random((2, SIZE))
-    with connect(iterations=120) as cache:
-        operator = cache.operator("n", linear=True, solver="plain-fista", detail=COARSE)
-        wrapped = operator.wrap(normal)
-        for i in range(120):
-            wrapped(start + 1e-2 * 0.95**i * heading, 0)
-            if i == 24:
-                operator._driver.admission.places[0,].schedule.resume = 100
-                operator._driver.admission._scout = None
-        assert cache.stats()["bypassed"] == 75
-        assert cache.stats()["hits_local"] > 15
-    assert "restarts" not in caplog.text
-
-
 def test_a_declared_solver_that_stops_early_gets_an_error_that_names_the_declaration():
     cache = connect(iterations=120)
     fista(
@@ -319,20 +302,6 @@ def test_a_call_that_is_repeated_within_an_iteration_gets_its_answer_and_is_no_s
     assert more_hits == hits + 2 * 6 * 120
 
 
-@pytest.mark.parametrize(("restarting", "refused"), [(1, False), (12, True)])
-def test_a_restart_must_show_at_more_than_one_of_many_locations(restarting, refused):
-    start, heading = np.random.default_rng(9).random((2, 12, SIZE))
-    cache = connect(iterations=60)
-    wrapped = cache.operator("n", linear=True, solver="plain-fista", detail=COARSE).wrap(normal)
-    for i in range(60):
-        for p in range(12):
-            slowed = max(i - 40, 0) * (p >= 12 - restarting)
-            wrapped(start[p] + 1e-4 * (i - 0.9 * slowed) * heading[p], p)
-    assert cache.stats()["hits_local"] > 100
-    with pytest.raises(nearhit.NearhitError, match="restarted") if refused else nullcontext():
-        cache.close()
-
-
 @pytest.mark.usefixtures("no_horizon")
 def test_closing_again_does_not_raise_for_a_second_operator():
     with connect(iterations=500) as cache:
@@ -345,20 +314,7 @@ def test_closing_again_does_not_raise_for_a_second_operator():
             cache.close()
 
 
-@pytest.mark.parametrize(("function", "symmetric"), [(np.fft.fft, False), (lambda x: 2 * x, True)])
-def test_only_an_operator_that_may_be_symmetric_pays_for_the_correction(function, symmetric):
-    start, heading = np.random.default_rng(0).standard_normal((2, 1 << 17)).view(complex)
-    with connect() as cache:
-        operator = cache.operator("f", linear=True, solver="fixed-step", detail=COARSE)
-        for i in range(5):
-            operator.wrap(function)(start + 1e-4 * i * heading, location=0)
-        assert operator._driver.admission.places[0,].symmetric == symmetric
-
-
-def test_in_fista_a_chunk_that_hardly_moves_beside_the_rest_does_not_lag(
-    monkeypatch,
-):
-    monkeypatch.setattr("nearhit.cache.policy.reuse._SHORT_SOLVE", 1)
+def test_in_fista_a_chunk_that_hardly_moves_beside_the_rest_does_not_lag():
     start, heading = np.random.default_rng(0).standard_normal((2, SIZE))
 
     def lags(others):

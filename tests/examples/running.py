@@ -10,9 +10,9 @@ EXAMPLES = Path(__file__).parents[2] / "examples"
 # Runs a script with no cost rule and no deadline, so that its hits don't depend on the machine.
 WITHOUT_THE_CLOCK = """
 import functools, os, runpy, sys
-import nearhit, nearhit.cache.operator_entries, nearhit.cache.reader
+import nearhit, nearhit.cache.operator_entries, nearhit.cache.remote.cluster_side
 nearhit.connect = functools.partial(nearhit.connect, cost_rule=False)
-nearhit.cache.operator_entries.DEADLINE = nearhit.cache.reader.DEADLINE = 60.0
+nearhit.cache.operator_entries.DEADLINE = nearhit.cache.remote.cluster_side.DEADLINE = 60.0
 del sys.argv[0]
 sys.path.insert(0, os.path.dirname(sys.argv[0]))
 runpy.run_path(sys.argv[0], run_name="__main__")
@@ -36,3 +36,8 @@ def run(script, *arguments, launcher=()):
 
 def number(pattern, text):
     return float(re.search(pattern.replace("#", r"([\d.]+)"), text)[1])
+
+
+def check_gain(said):
+    assert number("hits #%", said) > 35 and number("# times as fast", said) > 0
+    assert number("drift #%", said) < 1 and number("#% of the detail", said) < 10

@@ -6,23 +6,15 @@ import sys
 import pytest
 
 from nearhit.cluster.launch import local
-from tests.examples.running import WITHOUT_THE_CLOCK, number, run
+from tests.examples.running import WITHOUT_THE_CLOCK, check_gain, number, run
 
 MPIRUN = ["mpirun", "-n", "2", sys.executable, "-m", "mpi4py"]
 
 
-def test_pyproximal_skips_transforms_within_one_percent_drift():
+@pytest.mark.parametrize("example", ["laminography_fista.py", "pyproximal_fista.py"])
+def test_a_fista_skips_many_transforms_and_keeps_its_detail(example):
     pytest.importorskip("pyproximal")
-    said = run("pyproximal_fista.py", 128, launcher=[sys.executable, "-c", WITHOUT_THE_CLOCK])
-    assert number("hits #", said) >= 4
-    assert number("drift #%", said) < 1
-
-
-def test_a_laminography_solver_skips_products_and_ends_as_near_the_truth():
-    said = run("laminography_fista.py", 96, launcher=[sys.executable, "-c", WITHOUT_THE_CLOCK])
-    assert number("hits #", said) >= 6
-    assert number("drift #%", said) < 1
-    assert number("#% cached", said) <= 1.01 * number("#% exact", said) < 30
+    check_gain(run(example, 64, launcher=[sys.executable, "-c", WITHOUT_THE_CLOCK]))
 
 
 def test_lsqr_gets_its_exact_answer_and_a_reason():
@@ -37,7 +29,6 @@ def test_mpi_ranks_reuse_each_others_results(tmp_path):
     if not shutil.which("mpirun"):
         pytest.skip("mpirun is not installed")
     with local.private(tmp_path, 2):
-        # Large enough that a fetch is cheaper than recomputing, on a busy machine too.
-        said = run("mpi_ranks.py", tmp_path, 192, launcher=[*MPIRUN, "-c", WITHOUT_THE_CLOCK])
+        said = run("mpi_ranks.py", tmp_path, 96, launcher=[*MPIRUN, "-c", WITHOUT_THE_CLOCK])
     assert number("# remote hits", said) > 0
-    assert number("drift #%", said) < 1
+    check_gain(said)

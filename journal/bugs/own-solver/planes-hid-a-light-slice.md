@@ -1,6 +1,6 @@
 ---
 summary: No plane of a transform shows a light slice, which ended up to 40% off; searching for it failed, and the user now declares the detail; open only for one under the solver's own rounding
-status: open
+status: fixed
 release: 0.5.0
 replaced: Its search, by [be-told-the-detail](../../decisions/own-solver/be-told-the-detail.md)
 ---
@@ -90,4 +90,4 @@ A client's own calls are then those of a sample without a light slice, so only a
 
 The search is gone, and near hits need [`detail=`](../../decisions/own-solver/be-told-the-detail.md). The last two tests of `test_light_parts.py` were expected failures, and pass.
 The flat vector's test measured the search itself. `test_a_light_slice_keeps_its_contrast_however_the_volume_is_cut` solves that case in its place.
-A detail that is under a single-precision FISTA's own rounding can still change, if planes are shared out: see that decision, and `test_a_detail_under_the_solvers_own_rounding_keeps_its_contrast`.
+A detail under a single-precision FISTA's own rounding could still change if planes were shared out, until [one gate](../../decisions/own-solver/one-gate.md) capped the residual without its gain: see `test_a_detail_under_the_solvers_own_rounding_keeps_its_contrast`.

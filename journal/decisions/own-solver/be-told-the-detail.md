@@ -17,6 +17,8 @@ A model's study also timed the surveys at 53 to 59% of a miss's cost.
 The user gives the faintest contrast that matters. Without it, only identical inputs hit. The two caps stay as they were, but their level is now
 `detail × √min(values, 64)`, and at most a tenth of the input's norm, which keeps the drift under any detail.
 
+The caps have since become [one gate](one-gate.md), and [planned lives](planned-lives.md) have their own.
+
 ## What it gains
 
 All on fresh seeds, without stepping aside. *Contrast* is the largest change at any square of two by two values, as a share of the detail. Its limit is 10%.

@@ -7,23 +7,25 @@ import threading
 from collections.abc import Callable
 from contextlib import ExitStack
 from functools import partial
-from typing import Any, Self, overload
+from typing import Any, Self, cast, overload
 
 import numpy as np
 
 from nearhit.cache.context import UNCHARGED, Context
 from nearhit.cache.keys.geometry import identity_of, seed_of
 from nearhit.cache.keys.key import FOLDS, Sketch
-from nearhit.cache.keys.scope import digest
+from nearhit.cache.linear.calls import Calls
+from nearhit.cache.linear.operator import Linear
 from nearhit.cache.mpi import MpiGroup, is_communicator
 from nearhit.cache.operator import Operator
-from nearhit.cache.operator_entries import Declaration, declare
+from nearhit.cache.operator_entries import OperatorEntries
 from nearhit.cache.policy.counts import Counts
+from nearhit.cache.policy.declaration import DETAIL, Declaration, declare, positive_number
 from nearhit.cache.split.function import SplitFunction
-from nearhit.cache.split.group import Group, OneNode
+from nearhit.cache.split.group import Group, OneNode, least_of_all
 from nearhit.cache.split.operator import SplitOperator
-from nearhit.cache.split.results import SplitLayout
 from nearhit.cache.store import EntryStore
+from nearhit.cache.turns.lives import Lives
 from nearhit.cache.uncached import NO_ROOM, UncachedOperator
 from nearhit.cache.untraced import untraced
 from nearhit.cluster.handle import Cluster
@@ -32,6 +34,7 @@ from nearhit.errors import NearhitError
 
 log = logging.getLogger("nearhit.cache")
 
+_SPREAD = "the number of input values that each value of the unknown is spread over"
 _OPERATOR = 20 << 10  # bytes that one takes, without its locations
 
 
@@ -92,7 +95,7 @@ class Cache:
 
     def __init__(self, context: Context) -> None:
         self._context = context
-        self._operators: dict[str, Operator | SplitOperator | SplitFunction] = {}
+        self._operators: dict[str, Operator | Linear | SplitOperator | SplitFunction] = {}
         self._was_full = False
         self._groups: list[MpiGroup] = []
         self._lock = threading.Lock()
@@ -116,14 +119,14 @@ class Cache:
         - "fixed-step": ISTA, SIRT, primal-dual, or ADMM with a fixed number of inner steps. There
           is no momentum, and no branch that depends on a result. The operator must be `linear`.
         - "plain-fista": this is the `linear` normal operator in FISTA with a fixed step and number
-          of iterations and no restarts, which bears larger errors.
+          of iterations and no restarts.
         - "unchecked": the tolerance is the only gate, and keeping a solve on course is up to you.
 
         The first two also need `detail`: the faintest contrast that matters, in the units of the
         input's values. It bounds the errors of hits. "plain-fista" needs `connect`'s `iterations`
         too. Without them, only identical inputs hit. `channels` has no effect.
         """
-        declared = declare(name, linear, per_location, solver, detail, self._context)
+        declared = declare(name, linear, per_location, solver, detail, self._context.iterations)
         with self._lock:
             if (operator := self._operators.get(name)) is None:
                 if not self._has_room():
@@ -134,6 +137,46 @@ class Cache:
                 self._catch_up(operator)
         if not isinstance(operator, Operator) or operator.declared != declared:
             raise NearhitError(f"the operator {name!r} has already been declared differently")
+        return operator
+
+    @untraced
+    def linear(
+        self,
+        function: Callable[..., Any],
+        *,
+        step: float,
+        momentum: bool,
+        detail: float,
+        spread: int | None = None,
+        name: str | None = None,
+    ) -> Linear:
+        """The linear `function(chunk, location)`, with results that serve up to four calls.
+
+        It is the normal operator of a solver that makes one call at each location in each step,
+        and whose course never branches on a result. It may be given an input that lies a little
+        ahead of the caller's.
+
+        Args:
+            step: the factor by which the solver multiplies results; the largest, if it varies.
+            momentum: whether the solver has any, as FISTA does.
+            detail: the faintest contrast that matters, in the units of the input's values.
+            spread: over how many input values a transform has spread each value of the unknown.
+                1 if the chunks are pieces of it. By default, the number of locations.
+            name: the same for this function on every client. By default it follows from the
+                function's own name and the order of declaration.
+        """
+        if not callable(function):
+            raise NearhitError(f"linear needs a function, not {function!r}")
+        lives = _lives(self._context, step, momentum, detail, spread)
+        with self._lock:
+            own_name = getattr(function, "__name__", type(function).__name__)
+            linears = sum(isinstance(each, Linear) for each in self._operators.values())
+            name = f"{own_name} {linears}" if name is None else name
+            if name in self._operators:
+                raise NearhitError(f"the operator {name!r} has already been declared")
+            calls = Calls(OperatorEntries(self._context, Declaration(name)), lives)
+            operator = self._operators[name] = Linear(name, function, calls)
+            self._catch_up(operator)
         return operator
 
     @overload
@@ -156,51 +199,37 @@ class Cache:
         `locations`, call the result's `wrap`. With them, you move the data: see `SplitOperator`.
 
         Options:
-            solver: as for `operator`. Without it, all data travels whole.
-            detail: as for `operator`. The least of the nodes' counts.
-            norm: a bound on how much the operator amplifies any input; by default it is measured.
-            blend: True stores results, blends them and shares them among the streams, which a
-                "fixed-step" solver needs for hits. False reuses each result where it lies. By
-                default only a watched "plain-fista" blends.
+            step, momentum, detail, spread: as for `linear`, without `locations`. The least of the
+                nodes' details counts.
+            solver: in place of `step`, as for `operator`.
+            blend: whether a `solver` keeps four results of each location, which it needs for
+                near hits. By default only a "plain-fista" does.
             rows, shape: with `locations`, the range of rows that this node holds of each input,
                 which is a float32 array of `shape`.
             streams: with `locations`, how many solves run in lockstep through the operator.
-            watch: False skips the checks on the solver, for one that is known to be as declared.
         """
         if name in self._operators:
             raise NearhitError(f"the operator {name!r} has already been declared")
-        solver, detail = options.pop("solver", None), options.pop("detail", None)
         options.pop("channels", None)
-        declared = declare(name, True, True, solver, detail, self._context)
+        context = self._context
+        make: Callable[..., Any]
+        if "step" in options or "momentum" in options:
+            if locations is not None:
+                raise NearhitError("step= needs a split operator's `wrap`: leave out `locations`")
+            make = partial(_planned_split, context, name, _lives(context, **options))
+        else:
+            solver, detail = options.pop("solver", None), options.pop("detail", None)
+            declared = declare(name, True, True, solver, detail, context.iterations)
+            make = partial(SplitOperator, context, declared, **options)
         if is_communicator(group):
             self._groups.append(group := MpiGroup(group))
         group = OneNode() if group is None else group
-        make: Callable[..., SplitOperator] = partial(self._split, declared, group, **options)
+        make = cast(Callable[..., Any], partial(make, group))
         operator = SplitFunction(name, group, make) if locations is None else make(locations)
         with self._lock:
             self._operators[name] = operator
             self._catch_up(operator)
         return operator
-
-    def _split(
-        self,
-        declared: Declaration,
-        group: Group,
-        locations: int,
-        *,
-        rows: tuple[int, int],
-        shape: tuple[int, ...],
-        norm: float = 0.0,
-        streams: int = 1,
-        blend: bool | None = None,
-        watch: bool = True,
-    ) -> SplitOperator:
-        blend = declared.gates.lag if blend is None else blend
-        scope = digest(self._context.identity, declared.name, shape, rows)
-        layout = SplitLayout(
-            scope, locations, streams, rows[0], rows[1] - rows[0], shape, declared.gates.depth
-        )
-        return SplitOperator(self._context, declared, group, layout, norm, blend, watch)
 
     def _has_room(self) -> bool:
         """For one more operator. Hold the lock."""
@@ -211,7 +240,7 @@ class Cache:
             log.warning("further operators bypass the cache, since %s", NO_ROOM)
         return False
 
-    def _catch_up(self, operator: Operator | SplitOperator | SplitFunction) -> None:
+    def _catch_up(self, operator: Operator | Linear | SplitOperator | SplitFunction) -> None:
         """Tell a new operator of the iterations that have already ended. Hold the lock."""
         for _ in range(self._context.store.iteration):
             operator.next_iteration()
@@ -255,3 +284,33 @@ class Cache:
             self.close()
         else:  # that error is why the solver stopped
             self._context.store.close()
+
+
+def _lives(
+    context: Context,
+    step: object = None,
+    momentum: object = None,
+    detail: object = None,
+    spread: object = None,
+    **others: object,
+) -> Lives:
+    """Check what the user has said of a solver's step."""
+    if others:
+        raise NearhitError(f"step= does not go with {', '.join(f'{each}=' for each in others)}")
+    if not isinstance(momentum, bool | np.bool_):
+        raise NearhitError(f"momentum must be True or False, not {momentum!r}")
+    return Lives(
+        positive_number(step, "step", "the factor by which the solver multiplies results"),
+        bool(momentum),
+        positive_number(detail, "detail", DETAIL),
+        context.tolerance,
+        None if spread is None else max(positive_number(spread, "spread", _SPREAD), 1.0),
+    )
+
+
+def _planned_split(
+    context: Context, name: str, lives: Lives, group: Group, *layout: object, **more: object
+) -> Calls:
+    """Collective. A plan needs to know nothing of the layout."""
+    lives.detail = least_of_all(group, lives.detail, name)
+    return Calls(OperatorEntries(context, Declaration(name)), lives, group.allreduce, group.size)

@@ -6,7 +6,7 @@ from typing import Any
 
 import numpy as np
 
-from nearhit.cache.split.near_misses import Work
+from nearhit.cache.split.group import Work
 
 _LONGEST = 1 << 30  # bytes in one message; before version 4, MPI counts in 32-bit integers
 
@@ -38,7 +38,7 @@ class MpiGroup:
     def exchange(
         self, locations: list[int], source: np.ndarray, work: Work, target: np.ndarray
     ) -> None:
-        """See `Stages.exchange`. A rank holds one whole location at a time."""
+        """See `ExchangingGroup.exchange`. A rank holds one whole location at a time."""
         counts = np.empty(self.size, np.int64)
         self._communicator.Allgather(np.array([source.shape[1]], np.int64), counts)
         ends = np.cumsum([0, *counts])

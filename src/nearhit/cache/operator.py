@@ -11,7 +11,8 @@ from numpy.typing import DTypeLike
 from nearhit.cache.context import Context
 from nearhit.cache.entering import entered, timed
 from nearhit.cache.local.metadata import Metadata
-from nearhit.cache.operator_entries import Declaration, OperatorEntries, is_past
+from nearhit.cache.operator_entries import OperatorEntries, is_past
+from nearhit.cache.policy.declaration import Declaration
 from nearhit.cache.solve.batch_clock import BatchClock
 from nearhit.cache.solve.direct import Direct
 from nearhit.cache.solve.driver import Driver, Hit

@@ -4,7 +4,6 @@ import threading
 import time
 from collections.abc import Hashable
 from contextlib import AbstractContextManager
-from typing import NamedTuple
 
 import msgspec
 import numpy as np
@@ -15,17 +14,7 @@ from nearhit.cache.keys.scope import digest
 from nearhit.cache.local.entry import DEADLINE, Entry, StoreUsage
 from nearhit.cache.local.metadata import Metadata, describes_payload, read_metadata
 from nearhit.cache.policy.counts import Counts
-from nearhit.cache.policy.declaration import (
-    NO_DETAIL,
-    NO_ITERATIONS,
-    PASSED_UP,
-    PLAIN_FISTA,
-    UNCHECKED,
-    checked_detail,
-    gates_for,
-    is_gated,
-)
-from nearhit.cache.policy.gates import CAUTIOUS, Gates
+from nearhit.cache.policy.declaration import Declaration
 from nearhit.cache.store import Draft
 from nearhit.cache.values import axis_order, read_only
 
@@ -55,49 +44,6 @@ def is_past(due: float) -> bool:
     return True
 
 
-class Declaration(NamedTuple):
-    """What the user has said of an operator."""
-
-    name: str
-    linear: bool
-    per_location: bool
-    gates: Gates
-    solver: str | None
-    detail: float
-    """The faintest contrast that matters, in the input's units. Zero unless it is `gated`."""
-    why_exact: str
-    """The warning for an operator at which only identical inputs hit."""
-
-    @property
-    def checked(self) -> bool:
-        """Whether a hit needs more than the tolerance."""
-        return self.solver != UNCHECKED
-
-    @property
-    def gated(self) -> bool:
-        """Whether the gates may let a near input hit."""
-        return is_gated(self.solver, self.linear)
-
-
-def declare(
-    name: str,
-    linear: bool,
-    per_location: bool,
-    solver: str | None,
-    detail: object,
-    context: Context,
-) -> Declaration:
-    """Check what the user has said. A solver that lacks what its gates need is undeclared."""
-    gates, contrast, why_exact = gates_for(solver), checked_detail(detail, solver), PASSED_UP
-    if is_gated(solver, linear) and not contrast:
-        solver, why_exact = None, NO_DETAIL
-    if solver == PLAIN_FISTA and linear and not context.iterations:
-        solver, why_exact = None, NO_ITERATIONS
-    if not is_gated(solver, linear):
-        gates, contrast = CAUTIOUS, 0.0
-    return Declaration(name, linear, per_location, gates, solver, contrast, why_exact)
-
-
 class OperatorEntries:
     """Names the scopes of one operator, stores its results and counts its calls."""
 
@@ -105,7 +51,7 @@ class OperatorEntries:
         self.context, self.declared = context, declared
         self.usage = StoreUsage(
             spread=None if declared.per_location else _SPREAD,
-            accepts=lambda entry: describes_payload(entry, 4 * context.gauge.size),
+            accepts=describes_payload,
         )
         self.counts = Counts()
         self.lock = threading.Lock()  # of the tally
@@ -162,6 +108,11 @@ class OperatorEntries:
             self.count_hits(hits, -1)
             self.counts.late += len(hits)
             self.context.store.withdraw([used[0] for used in hits])
+
+    def in_place(self, entry: Entry) -> np.ndarray | None:
+        """One of this client's payloads where it lies, unverified."""
+        pinned = self.context.store.pin(entry)
+        return None if pinned is None else read_metadata(entry.metadata).over(pinned)
 
     def space_for(self, entry: Entry, copy: bool) -> np.ndarray:
         """Where to read the entry to. Reading it to where it already lies only verifies it."""

@@ -4,37 +4,22 @@ import threading
 import time
 from collections import OrderedDict
 from collections.abc import Callable, Iterable, Sequence
-from concurrent.futures import Executor
-from itertools import compress
-from typing import Any, TypeVar
+from itertools import compress, repeat
+from typing import Any
 
 import numpy as np
 
 from nearhit import libc
-from nearhit.cache.local.entry import DEADLINE, EXTENT, PIECE, Entry, StoreUsage
+from nearhit.cache.local.entry import EXTENT, PIECE, Entry, StoreUsage
 from nearhit.cache.local.index import within
 from nearhit.cache.local.own_entries import OwnEntries
 from nearhit.cache.local.payloads import GOOD, Outcome, Source, read_payload
 from nearhit.cache.remote.cluster_side import Remote
 from nearhit.cache.remote.transport.protocol import INLINE
-from nearhit.parallel import parallel_map
 
-_TASK = 4 << 20  # bytes of output for each task given to a pool
 _KEPT_SCRATCH = 16 << 20
 _MOST_BORROWED = 1024
 _ADOPTING, _ADOPTING_RATE = 0.0005, 4e9  # seconds and bytes a second, to keep a fetched payload
-_Result = TypeVar("_Result")
-
-
-def in_tasks(
-    work: Callable[[slice], Sequence[_Result]], count: int, size: int, pool: Executor | None
-) -> Sequence[_Result]:
-    """Do `work` on `count` items of about `size` bytes, in the pool if there is enough of it."""
-    tasks = min(count, count * size // _TASK)
-    if pool is None or tasks < 2:
-        return work(slice(None))
-    parts = [slice(count * i // tasks, count * (i + 1) // tasks) for i in range(tasks)]
-    return [result for part in parallel_map(work, parts, pool) for result in part]
 
 
 class Reader:
@@ -65,7 +50,7 @@ class Reader:
         return within([entry], key, radius, 1)
 
     def read_one(self, entry: Entry, out: Any, deadline: float, usage: StoreUsage) -> bool:
-        """`read` for one copy. The most common has no use for tasks, pieces or the network."""
+        """`read` for one copy. The most common has no use for pieces or the network."""
         arena, sets = self._own_entries.arena, [[entry]]
         memory: memoryview | None = arena.memory
         if entry.holder is not arena.holder:
@@ -73,7 +58,7 @@ class Reader:
             from_board = entry.prefetched and not entry.published and entry.payload is None
             memory = self.remote.fetcher.arena(entry.holder) if self.remote and from_board else None
         if memory is None:
-            return self.read(sets, [None], [out], None, deadline, usage)[0]
+            return self.read(sets, [None], [out], deadline, usage)[0]
         outcome = self._read_payload([(entry, memory, entry.extents)], None, out, deadline)
         return self._settle(sets, [outcome])[0]
 
@@ -82,8 +67,7 @@ class Reader:
         sets: list[list[Entry]],
         weights: list[Any],
         outs: list[Any],
-        pool: Executor | None,
-        deadline: float | None,
+        deadline: float,
         usage: StoreUsage,
     ) -> list[bool]:
         """Blend each set into its output, or copy it if its weights are None."""
@@ -94,11 +78,12 @@ class Reader:
         if not foreign:
             memory = self._own_entries.arena.memory
             own: list[list[Source]] = [[(e, memory, e.extents) for e in each] for each in sets]
-            return self._settle(sets, self._verify(own, weights, outs, pool, deadline))
+            return self._settle(
+                sets, [*map(self._read_payload, own, weights, outs, repeat(deadline))]
+            )
         started = time.monotonic()
-        deadline = deadline or started + DEADLINE
         sources, missing = self._gather(sets, weights, outs, deadline)
-        outcomes = list(self._verify(sources, weights, outs, pool, deadline))
+        outcomes = list(map(self._read_payload, sources, weights, outs, repeat(deadline)))
         for i, outcome in missing.items():
             outcomes[i] = outcome
         good = self._settle(sets, outcomes)
@@ -111,23 +96,6 @@ class Reader:
             if not foreign[0].prefetched:  # which is no credit to searching
                 usage.searches.record(0.0, time.monotonic() - started, hits * usage.recompute)
         return good
-
-    def _verify(
-        self,
-        sources: list[list[Source]],
-        weights: list[Any],
-        outs: list[Any],
-        pool: Executor | None,
-        deadline: float | None,
-    ) -> Sequence[Outcome]:
-        """Without a `deadline`, each set has a lookup's time from when its turn comes."""
-
-        def read_part(part: slice) -> list[Outcome]:
-            tasks = zip(sources[part], weights[part], outs[part], strict=True)
-            read = self._read_payload
-            return [read(*task, deadline or time.monotonic() + DEADLINE) for task in tasks]
-
-        return in_tasks(read_part, len(outs), memoryview(outs[0]).nbytes, pool)
 
     def _read_payload(
         self, sources: list[Source], weights: Any, out: Any, deadline: float

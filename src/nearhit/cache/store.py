@@ -5,7 +5,6 @@ distance, and its payload counts only if the bytes handed over match the checksu
 """
 
 from collections.abc import Iterator, Sequence
-from concurrent.futures import Executor
 from contextlib import contextmanager
 from dataclasses import dataclass
 from itertools import compress
@@ -19,9 +18,10 @@ from nearhit.cache.local.entry import DEADLINE, Entry, StoreUsage
 from nearhit.cache.local.own_entries import OwnEntries
 from nearhit.cache.local.payloads import write_payloads
 from nearhit.cache.local.repeatable import Repeatable
-from nearhit.cache.reader import Reader, in_tasks
+from nearhit.cache.reader import Reader
 from nearhit.cache.remote.cluster_side import Remote
 from nearhit.cache.remote.membership import Membership
+from nearhit.cache.remote.notes import Change
 from nearhit.cache.remote.search import Lookups
 from nearhit.cluster.handle import Cluster
 from nearhit.errors import NearhitError
@@ -84,23 +84,12 @@ class EntryStore:
         return self._own_entries.capacity
 
     @property
-    def assured(self) -> int:
-        """The capacity that it can claim, by `reserve` or by filling what it has."""
-        return max(self.capacity, self._remote.tenancy.assured if self._remote else 0)
-
-    @property
     def room_for_records(self) -> int:
         return self._own_entries.room_for_records
 
     def charge(self, size: int) -> None:
         """Count the caller's records in this client's memory, or with a negative size, no more."""
         self._own_entries.charge(size)
-
-    def reserve(self, size: int) -> None:
-        """Start making `size` bytes of the arena resident, as they are about to be filled."""
-        if self._remote is not None:
-            self._remote.claim(size)
-        self._own_entries.arena.reserve(min(size, self.capacity))
 
     def put(
         self,
@@ -114,7 +103,7 @@ class EntryStore:
         usage = usage or self._plain
         entry = self._offer(scope, key, memoryview(payload).nbytes, metadata, usage)
         if self._own_entries.admit([entry])[0]:
-            self._write([entry], [payload], usage, None)
+            self._write([entry], [payload], usage)
         return entry if entry.sums else None
 
     def put_many(
@@ -124,7 +113,6 @@ class EntryStore:
         payloads: Sequence[Any],
         metadata: Sequence[bytes] | None = None,
         usage: StoreUsage | None = None,
-        pool: Executor | None = None,
     ) -> list[Entry | None]:
         usage = usage or self._plain
         described = [b""] * len(scopes) if metadata is None else metadata
@@ -132,7 +120,9 @@ class EntryStore:
             self._offer(scope, key, memoryview(payload).nbytes, each, usage)
             for scope, key, payload, each in zip(scopes, keys, payloads, described, strict=True)
         ]
-        self._keep(offered, payloads, usage, pool)
+        admitted = self._own_entries.admit(offered)
+        if entries := list(compress(offered, admitted)):
+            self._write(entries, list(compress(payloads, admitted)), usage)
         return [entry if entry.sums else None for entry in offered]
 
     @contextmanager
@@ -155,7 +145,7 @@ class EntryStore:
             own_entries.abandon([entry])
             return
         own_entries.describe(entry, draft.metadata)
-        self._write([entry], [draft.payload], usage, None)
+        self._write([entry], [draft.payload], usage)
         draft.entry = entry
 
     def drop_outdated(self, scope: bytes) -> None:
@@ -185,21 +175,18 @@ class EntryStore:
         entry = self._remote.boards.find(scope, key) if self._remote else None
         return [entry] if entry and usage.accepts(entry) else []
 
-    def reachable(self, entries: list[Entry], deadline: float, usage: StoreUsage) -> list[Entry]:
-        """Those of other clients' entries that can be read in time, and faster than computed."""
-        remote = self._remote
-        return remote.reachable(entries, deadline, usage.recompute) if remote else []
+    def can_fetch(self, entry: Entry, deadline: float, usage: StoreUsage) -> bool:
+        """Whether another client's entry can be read in time, and faster than it is computed."""
+        return bool(self._remote and self._remote.affordable(entry, deadline, usage.recompute))
 
-    def note(self, scope: bytes, deadline: float, usage: StoreUsage) -> Entry | None:
-        """The latest note that any client has left under the scope. Its text is its metadata."""
-        return self._remote.note(scope, deadline, usage.recompute) if self._remote else None
+    def notes(self, scopes: list[bytes], deadline: float, worth: float) -> list[Entry | None]:
+        """The latest note under each scope, if asking takes far less than `worth` seconds."""
+        return self._remote.notes(scopes, deadline, worth) if self._remote else [None] * len(scopes)
 
-    def leave_note(
-        self, scope: bytes, text: bytes, replaced: int | None, usage: StoreUsage
-    ) -> int | None:
-        """Returns the id by which a later note can replace it."""
+    def leave_notes(self, changes: list[Change], deadline: float, worth: float) -> list[int | None]:
+        """Returns the ids by which later notes can replace them."""
         remote = self._remote
-        return remote.leave_note(scope, text, replaced, usage.recompute) if remote else None
+        return remote.leave_notes(changes, deadline, worth) if remote else [None] * len(changes)
 
     def pin(self, entry: Entry) -> np.ndarray | None:
         """The payload where it lies, if it is this client's. `read` to there only verifies it."""
@@ -271,7 +258,7 @@ class EntryStore:
     ) -> list[bool]:
         sets = [[entry] for entry in entries]
         return self._reader.read(
-            sets, [None] * len(sets), list(outs), None, deadline, usage or self._plain
+            sets, [None] * len(sets), list(outs), deadline, usage or self._plain
         )
 
     def blend(
@@ -284,25 +271,7 @@ class EntryStore:
     ) -> bool:
         """Set `out` to the weighted sum of the payloads, which are of its type."""
         row = _listed(weights, len(entries))
-        return self._reader.read(
-            [list(entries)], [row], [out], None, deadline, usage or self._plain
-        )[0]
-
-    def blend_many(
-        self,
-        entry_sets: Sequence[Sequence[Entry]],
-        weights: np.ndarray | Sequence[Sequence[float]],
-        outs: Sequence[np.ndarray],
-        pool: Executor | None = None,
-        deadline: float | None = None,
-        usage: StoreUsage | None = None,
-    ) -> np.ndarray:
-        """Without a `deadline`, each blend has 5 ms from when its turn comes."""
-        rows = weights.tolist() if isinstance(weights, np.ndarray) else list(map(list, weights))
-        sets = list(map(list, entry_sets))
-        return np.array(
-            self._reader.read(sets, rows, list(outs), pool, deadline, usage or self._plain), bool
-        )
+        return self._reader.read([list(entries)], [row], [out], deadline, usage or self._plain)[0]
 
     def withdraw(self, hits: Sequence[Entry]) -> None:
         """Take back the count of hits that were read in time, but not handed over in time."""
@@ -373,7 +342,7 @@ class EntryStore:
         with own_entries.unless_busy() as free:
             if free and own_entries.admit([copy])[0]:
                 if own_entries.arena.prepare(copy.extents):
-                    self._write([copy], [payload], usage, None)
+                    self._write([copy], [payload], usage)
                 else:
                     own_entries.abandon([copy])
 
@@ -394,28 +363,10 @@ class EntryStore:
             usage.recompute,
         )
 
-    def _keep(
-        self,
-        offered: list[Entry],
-        payloads: Sequence[Any],
-        usage: StoreUsage,
-        pool: Executor | None,
-    ) -> None:
-        admitted = self._own_entries.admit(offered)
-        if entries := list(compress(offered, admitted)):
-            self._write(entries, list(compress(payloads, admitted)), usage, pool)
-
-    def _write(
-        self, entries: list[Entry], payloads: list[Any], usage: StoreUsage, pool: Executor | None
-    ) -> None:
+    def _write(self, entries: list[Entry], payloads: list[Any], usage: StoreUsage) -> None:
         own_entries = self._own_entries
         try:
-            sums = in_tasks(
-                lambda part: write_payloads(own_entries.arena, entries[part], payloads[part]),
-                len(entries),
-                entries[0].size,
-                pool,
-            )
+            sums = write_payloads(own_entries.arena, entries, payloads)
         except BaseException:
             own_entries.abandon(entries)
             raise

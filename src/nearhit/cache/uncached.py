@@ -10,7 +10,7 @@ import numpy as np
 from nearhit.cache.context import Context
 from nearhit.cache.local.metadata import Metadata
 from nearhit.cache.operator import Operator
-from nearhit.cache.operator_entries import Declaration
+from nearhit.cache.policy.declaration import Declaration
 from nearhit.cache.untraced import untraced
 from nearhit.cache.wrap.calls import Arguments, Function
 

@@ -8,7 +8,6 @@ import msgspec
 import numpy as np
 
 from nearhit.cache.local.entry import Entry
-from nearhit.cache.policy.energy import Products
 
 _NUMBERS = {
     np.dtype(order + code).str
@@ -39,10 +38,8 @@ class Metadata(msgspec.Struct, array_like=True, frozen=True):
 
     dtype: str
     shape: tuple[int, ...]
-    result_key: bytes = b""
     input_digest: bytes = b""  # tells an identical input from one that only has the same key
     form: Form = Form()
-    products: Products = ()  # none unless the operator seems symmetric
 
     @property
     def size(self) -> int:
@@ -59,16 +56,14 @@ class Metadata(msgspec.Struct, array_like=True, frozen=True):
 read_metadata = lru_cache(256)(msgspec.msgpack.Decoder(Metadata).decode)
 
 
-def describes_payload(entry: Entry, result_key_bytes: int) -> bool:
+def describes_payload(entry: Entry) -> bool:
     """Whether the entry's metadata is of an array of numbers, exactly as large as its payload."""
     try:
         metadata = read_metadata(entry.metadata)
     except (msgspec.DecodeError, UnicodeError, RecursionError):
         return False
-    return (
-        len(metadata.result_key) in (0, result_key_bytes)
-        and _size(metadata.dtype, metadata.shape) == entry.size
-        and (not metadata.form.parts or _fills(metadata.form.parts, entry.size))
+    return _size(metadata.dtype, metadata.shape) == entry.size and (
+        not metadata.form.parts or _fills(metadata.form.parts, entry.size)
     )
 
 

@@ -4,6 +4,8 @@ Neither reads a clock. They are told seconds, so nodes that tell them the same d
 also passes in rounds, one for each iteration of the solver.
 """
 
+from typing import Any
+
 from nearhit.cache.policy.counts import Counts
 
 LOSS_SHARE = 0.005
@@ -20,8 +22,6 @@ SHORT_SOLVE = 24
 
 _BANKED = 0.1  # in each round, of the gain that could still be spent
 _FIRST_REST, _LONGEST_REST = 4, 32  # rounds
-_RUN_IN = 8  # rounds in which a FISTA's path and gains become known again
-_FAR_OVER, _LONGEST_WAIT = 8.0, 2.5  # times the cap on errors; times the rounds so far
 # A probe ends after so many calls, once it has also lost so many times a call's compute time.
 _PATIENCE = {"promising": (LONG_TRIAL, 1.5), "hopeless": (2, 0.08)}
 
@@ -60,10 +60,13 @@ class LossBudget:
         """Negative once too much has been lost."""
         return self.advance + self._share * self.work + self.saved - self.spent - self._banked
 
-    @property
-    def is_ample(self) -> bool:
-        """Whether enough is left for trials, after watching a solve that can't hit yet."""
-        return self.balance > self.advance / 2
+    def report(self, counts: Counts, is_aside: bool) -> dict[str, Any]:
+        """`seconds_saved` is net of `seconds_spent`, so it is negative where the cache has lost."""
+        return {
+            "seconds_saved": self.saved - self.spent,
+            "seconds_spent": self.spent,
+            "stepped_aside": self.why_aside(counts) if is_aside else None,
+        }
 
     def why_aside(self, counts: Counts) -> str:
         """For the user, once most calls bypass the cache."""
@@ -118,16 +121,3 @@ class ProbeSchedule:
         if self._calls >= calls and self.lost > loss * work:
             self.resume = (now // self._rest + 1) * self._rest
             self._calls, self.lost, self._rest = 0, 0.0, min(2 * self._rest, _LONGEST_REST)
-
-    def wait_for(self, now: int, excess: float, opens: int = 0) -> bool:
-        """Rest until a blend that has `excess` times the allowed error may fit. True if it does.
-
-        Residuals shrink about as the cube of time. To go on until then would spend the budget.
-        Before the round in which reuse `opens`, the rest ends just in time for a trial.
-        """
-        if self.paying or not excess > _FAR_OVER or opens - _RUN_IN <= now < opens:
-            return False
-        fits = min(int(now * min(excess ** (1 / 3), _LONGEST_WAIT)), now + _LONGEST_REST)
-        self.resume = max(self.resume, opens - _RUN_IN if now < opens else fits)
-        self._calls, self.lost = 0, 0.0
-        return True

@@ -11,7 +11,7 @@ class Counts(msgspec.Struct):
     hits_remote: int = 0
     late: int = 0  # other than those that the store counts
     bypassed: int = 0  # calls that went straight to the function; these are not lookups
-    near_misses: int = 0  # misses that travelled as a difference from an entry
+    near_misses: int = 0  # always 0, for programs that read it
     near: int = 0  # lookups that found an entry within the tolerance
 
     @property

@@ -1,124 +1,85 @@
-"""Which stored entries may stand in for an input, and with what weights.
+"""The gate on near hits of a solver that is declared by its kind, and so tells no step.
 
-Everything here works on keys alone, for many locations at once or, without that axis, for one.
-With `k` an input's key and `kᵢ` the stored keys of its location:
-
-1. Tolerance gate: only entries with `‖k − kᵢ‖ ≤ radius` are used.
-2. Real weights `c` are fitted by least squares, leaving the residual `r = ‖k − Σ cᵢ kᵢ‖`.
-3. Step gate: `r` is small beside the solver's step, so errors shrink as the solve converges.
-4. Gain gate: so is `r × gain`, where `gain` is how much of the residual the operator passed on the
-   last time that this location was computed.
+A hit is a blend of the location's last results, whose weights are fitted to the keys. The operator
+is linear, so the blend's error is the operator applied to the fit's *residual*, and no stable step
+makes that larger than the residual itself. So the gate caps the residual's norm, which no cut or
+orthonormal transform of the unknown can hide. It does no I/O and reads no clock.
+`journal/decisions/own-solver/one-gate.md` has the measurements.
 """
 
-from dataclasses import dataclass
+import math
 from typing import NamedTuple
 
 import numpy as np
 
 from nearhit.cache.keys.key import ROUNDING
-from nearhit.cache.native._vectors import squares_of_sums
-from nearhit.cache.policy.each import MANY, ONE, Each, Many
+from nearhit.cache.policy.watch import Track
 
 DEFAULT_TOLERANCE = 0.1
-# Larger weights would amplify the rounding errors of the stored results.
-WEIGHT_LIMIT = 20.0
+DEPTH = 4
+"""The most results in a blend."""
+HORIZON = 50
+"""A FISTA gets near hits only in so many last iterations. Over more, a threshold or a bound can
+make some percent of a change in a last bit."""
+_WEIGHT_LIMIT = 20.0  # larger weights would amplify the rounding of the stored results
+_SHARE_OF_DETAIL = 0.06  # all of an error may land on one value
+_SHARE_OF_INPUT = 3e-5
+"""More can tip a value over a hard threshold. A solver that amplifies its rounding exceeds this."""
+_SHARE_OF_STEP = 0.3  # so that errors shrink as the solve converges
+_SHARP = 20  # the iteration until which the cap rises, since blur first fills a light part
+_PROMISING = 10.0  # times the cap: a third difference under which a blend may fit
 
 
 class Fit(NamedTuple):
-    """The best blend of stored entries for each location. For one alone, numbers stand for rows."""
+    """The best blend of stored inputs."""
 
-    used: Each  # [locations, depth] entries that passed the tolerance gate
-    weights: Each  # [locations, depth] zero where not used
-    residual: np.ndarray  # [locations] infinite where there is no blend
-    norm: np.ndarray  # [locations] of the input's key
-    nearest: np.ndarray  # [locations] which entry is nearest to the input
-    distance: np.ndarray  # [locations] to that entry
-    several: Each = False  # [locations] whether more than one entry is used
+    weights: list[float]
+    residual: float
 
 
-@dataclass(frozen=True)
-class Gates:
-    """The constants of the rule. `journal/decisions/reuse/closed-loop.md` has the measurements."""
+def fit_blend(gram: list[list[float]], blends: bool = True) -> Fit:
+    """Fit a key by stored keys, given the inner products of it and them. The nearest is first."""
+    own, count = gram[0][0], len(gram) - 1
+    distance = math.sqrt(abs(own - 2 * gram[0][1] + gram[1][1]))
+    if blends and count > 1:
+        table = np.array(gram)
+        among, across = table[1:, 1:], table[0, 1:]
+        # The ridge is the size of the keys' rounding.
+        weights = np.linalg.solve(among + (1e-13 * table.max() + 1e-100) * np.eye(count), across)
+        if np.abs(weights).sum() < _WEIGHT_LIMIT:
+            return Fit(
+                weights.tolist(), math.sqrt(abs(own - weights @ (2 * across - among @ weights)))
+            )
+    return Fit([1.0] + [0.0] * (count - 1), distance)
 
-    depth: int  # entries in a blend
-    step: float  # the step gate, in steps
-    gain: float  # the gain gate, in steps
-    bend: float  # both shut once a step differs from the last by this many times its length
-    stride: float  # a step that is long, as a share of the input, at the end
-    lag: bool
-    """Whether the solver has momentum. It then bears results that lag behind it, but keeps their
-    errors, and gains are shares of the operator's norm. Without it errors fade, and gains are
-    measured against the change in the result itself."""
 
-    def load(self, each: Many, fit: Fit, gain: Each, allowance: Each) -> Each:
-        """How much of its allowance each blend would use. The gates admit loads up to 1."""
+class Gate:
+    """One operator's."""
+
+    def __init__(self, is_fista: bool, iterations: range | None) -> None:
+        self._is_fista, self._iterations = is_fista, iterations or range(0)
+        self.opens = len(self._iterations) - HORIZON if is_fista else 0
+        """The iterations that must be done before any result may be inexact."""
+
+    def admits(self, track: Track, fit: Fit, detail: float, done: int) -> bool:
+        """Whether a blend may answer the `track`'s latest input, after `done` iterations."""
+        if self._is_fista and done >= len(self._iterations):
+            return False
+        if done < self.opens or not track.is_steady or (self._is_fista and track.has_just_hit):
+            return False
         # Keys can't show that a residual is smaller than their own rounding.
-        residual = each.maximum(fit.residual, ROUNDING * fit.norm)
-        if_passed_on = residual * each.maximum(1 / self.step, gain / self.gain)
-        return if_passed_on / each.maximum(allowance, 1e-150)
+        residual = max(fit.residual, ROUNDING * track.norm)
+        return residual <= min(self._cap(track, detail, done), _SHARE_OF_STEP * track.step)
 
+    def is_promising(self, track: Track, detail: float, done: int) -> bool:
+        """Whether the next few calls may hit, so that this one's result is worth storing."""
+        cap = self._cap(track, detail, done + DEPTH)
+        is_near = not math.inf > track.roughness > _PROMISING * cap
+        is_over = self._is_fista and done >= len(self._iterations)
+        return (
+            done + DEPTH >= self.opens and not is_over and ROUNDING * track.norm < cap and is_near
+        )
 
-# For a fixed-step solver, and wherever FISTA's gates are withheld. Only blends pass them.
-CAUTIOUS = Gates(depth=3, step=0.3, gain=0.4, bend=0.5, stride=0.01, lag=False)
-# For a solver that is only declared to be plain FISTA. One with a stopping rule makes the same
-# calls until it stops, so errors stay well under a step, and leave the steps' lengths true.
-CHECKED = Gates(depth=4, step=2.5, gain=0.35, bend=2.0, stride=0.005, lag=True)
-
-
-def inner_products(keys: np.ndarray, stored: np.ndarray) -> np.ndarray:
-    """For each location, the Gram matrix of its key `keys[p]` and its stored keys `stored[p, i]`.
-
-    The matrices of the parts of an input add up to that of the whole.
-    """
-    both = np.concatenate([keys[..., None, :], stored], axis=-2, dtype=float)
-    with np.errstate(all="ignore"):
-        return np.vecdot(both[..., None, :], both[..., None, :, :])
-
-
-def fit_blends(gram: Each, radius: float, linear: bool) -> Fit:
-    """Fit each key by its stored keys, given their `inner_products`. A zero key is no entry.
-
-    The result of an operator that is not linear can't be blended: it gets the nearest entry.
-    """
-    if isinstance(gram, np.ndarray) and gram.ndim == 2:
-        gram = gram.tolist()
-    each = ONE if isinstance(gram, list) else MANY
-    table = each.table(gram)
-    own, depth = table[0][0], len(table) - 1
-    apart = [
-        each.where(table[i][i] > 0, each.sqrt(abs(own - 2 * table[0][i] + table[i][i])), np.inf)
-        for i in range(1, depth + 1)
-    ]
-    nearest, distance = each.smallest(apart)
-    norm, near = each.sqrt(own), distance <= radius
-    alone = [(nearest == i) & near for i in range(depth)]
-    used, weights, residual = alone, [1.0 * is_it for is_it in alone], distance
-    several = False
-    if linear:
-        close, largest = [length <= radius for length in apart], own  # which may be zero
-        for i, is_close in enumerate(close, 1):
-            largest = each.maximum(largest, each.where(is_close, table[i][i], 0.0))
-        # The ridge is the size of the keys' rounding. It also gives unused entries no weight.
-        fitted, explained = each.least_squares(gram, close, 1e-13 * largest + 1e-100)
-        blend = (sum(map(abs, fitted)) < WEIGHT_LIMIT) & near & (distance > ROUNDING * norm)
-        used, weights = each.where(blend, close, used), each.where(blend, fitted, weights)
-        residual = each.where(blend, each.sqrt(abs(own - explained)), residual)
-        several = blend & (sum(close) > 1)
-    residual = each.where(near, residual, np.inf)
-    used, weights = each.columns(used), each.columns(weights)
-    return Fit(used, weights, residual, norm, nearest, distance, several)
-
-
-def compare_results(exact: np.ndarray, stored: Each, weights: Each, nearest: Each) -> Each:
-    """What computed results show, from their keys `exact[p]` and those of entries, `stored[p, i]`.
-
-    Returns three rows of squares, which add up over the parts of a result: the error of the blend
-    with `weights[p, i]`, the distance from the result of the entry `nearest[p]`, and the size.
-    """
-    if exact.ndim == 1:
-        none, chosen = [0.0] * len(weights), [0.0] * len(weights)
-        chosen[nearest] = 1.0
-        return squares_of_sums([exact, *stored], [[-1.0, *weights], [-1.0, *chosen], [1.0, *none]])
-    blends = (weights[:, None] @ stored)[:, 0]
-    vectors = np.array([exact - blends, exact - stored[np.arange(len(stored)), nearest], exact])
-    return np.einsum("vpk,vpk->vp", vectors, vectors).astype(float)
+    def _cap(self, track: Track, detail: float, done: int) -> float:
+        sharpness = min((self._iterations.start + done + 1) / _SHARP, 1.0)
+        return min(_SHARE_OF_DETAIL * detail, _SHARE_OF_INPUT * track.norm) * sharpness**2

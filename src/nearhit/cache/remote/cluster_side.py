@@ -24,7 +24,7 @@ from nearhit.cache.remote.fetch import Fetcher
 from nearhit.cache.remote.membership import Membership
 from nearhit.cache.remote.mirrors import Mirrors
 from nearhit.cache.remote.news import News
-from nearhit.cache.remote.notes import Notes
+from nearhit.cache.remote.notes import Change, Notes
 from nearhit.cache.remote.publisher import Publisher
 from nearhit.cache.remote.search import Lookups, Search, Wait
 from nearhit.cache.remote.shard_ring import ShardRing
@@ -144,7 +144,7 @@ class Remote:
                 for entry in entries or ()
                 if entry.scope == scope and entry.holder.arena != own and usage.accepts(entry)
             ]
-            near = [entry for entry in usable if self._affordable(entry, deadline, worth)]
+            near = [entry for entry in usable if self.affordable(entry, deadline, worth)]
             if entries is not None:
                 found[row] = self._nearby_first(near)[:limit]
             if frugal and usable and (not near or usable[0].payload is not None):
@@ -186,37 +186,20 @@ class Remote:
             self.publisher.try_harder(_TRIAL * missed * gainable)
         self.publisher.hurry()
 
-    def claim(self, size: int) -> None:
-        """Ask the node for `size` more bytes."""
-        self.tenancy.claimed += size
-        self.tenancy.report(time.monotonic() + _TICK, self.publisher.published)
-        self._resize()
-
     def note_hits(self, count: int, recompute: float) -> None:
         """Other clients' entries were used, so sharing is worth more work."""
         self.publisher.budget.record(saved=_SHARED_GAIN * count * (recompute or _UNTIMED))
         self._fetching_ahead.record(saved=(1 - _SHARED_GAIN) * count * recompute)
 
-    def reachable(self, entries: list[Entry], deadline: float, worth: float) -> list[Entry]:
-        """The latest of the entries, as many as can all be fetched in time."""
-        found, fetches = [], 0
-        for entry in reversed(entries):
-            fetches += not self.fetcher.is_direct(entry)
-            if entry.holder.arena != self._holder.arena and self._affordable(
-                entry, deadline, worth, fetches
-            ):
-                found.append(entry)
-        return found
-
-    def note(self, scope: bytes, deadline: float, worth: float) -> Entry | None:
+    def notes(self, scopes: list[bytes], deadline: float, worth: float) -> list[Entry | None]:
         self._measuring.record(worth)
         self._active, left = True, deadline - (now := time.monotonic())
-        return self._notes.latest(scope, now + _SEARCH_TIME * left, _wait_for(worth, left))
+        return self._notes.latest(scopes, now + _SEARCH_TIME * left, _wait_for(worth, left))
 
-    def leave_note(
-        self, scope: bytes, text: bytes, replaced: int | None, worth: float
-    ) -> int | None:
-        return self._notes.leave(scope, text, replaced, _wait_for(worth, DEADLINE))
+    def leave_notes(self, changes: list[Change], deadline: float, worth: float) -> list[int | None]:
+        self._measuring.record(worth)
+        self._active = True
+        return self._notes.leave(changes, deadline, _wait_for(worth, DEADLINE))
 
     def flush(self, timeout: float) -> bool:
         deadline = time.monotonic() + timeout
@@ -312,12 +295,13 @@ class Remote:
             for each in copies.values()
         ]
 
-    def _affordable(self, entry: Entry, deadline: float, worth: float, count: int = 1) -> bool:
+    def affordable(self, entry: Entry, deadline: float, worth: float) -> bool:
+        """Whether reading the entry is expected to end in time, and in under `worth` seconds."""
         if self.fetcher.is_direct(entry):
             return True
         left = deadline - time.monotonic()
         return self.fetcher.can_reach(entry) and self.fetcher.is_within(
-            entry, min(worth or left, left) / count
+            entry, min(worth or left, left)
         )
 
     def _worth_fetching(self, entry: Entry) -> bool:

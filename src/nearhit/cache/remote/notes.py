@@ -1,9 +1,10 @@
-"""Short messages that a client leaves under a scope, for whoever works there next.
+"""Short messages that a client leaves under scopes, for whoever works there next.
 
-A note is an entry of the index that has metadata but no payload. It is sent at once, since its
-reader may ask for it within a millisecond, and nothing waits for it to arrive.
+A note is an entry of the index that has metadata but no payload. Notes are sent at once, since
+their readers may ask within a millisecond. Each shard gets one request for a whole batch.
 """
 
+from collections import defaultdict
 from collections.abc import Iterator
 
 import numpy as np
@@ -14,9 +15,10 @@ from nearhit.cache.local.entry import Entry, Holder
 from nearhit.cache.remote.search import Lookups, Search, Wait
 from nearhit.cache.remote.shard_ring import ShardRing
 from nearhit.cache.remote.transport import protocol
-from nearhit.cache.remote.transport.peers import Call
+from nearhit.cache.remote.transport.peers import Call, Peer, exchange
 
-_KEYS = np.zeros((1, 1), np.float32)
+Change = tuple[bytes, bytes | None, int | None]
+"""A scope, the text of its new note if it gets one, and the id of the note that is to go."""
 
 
 class Notes:
@@ -28,25 +30,44 @@ class Notes:
         self._job, self._placement, self._search = job, placement, search
         self._holder, self._ids = holder, ids
 
-    def leave(self, scope: bytes, text: bytes, replaced: int | None, wait: Wait) -> int | None:
-        """Returns the id of the scope's note: the new one's, unless its shard is too far to ask."""
-        lookups, ring = _lookups(scope), self._placement.ring
-        (own,), ((bucket,),) = lookups.scopes, lookups.probes
-        if not ring.peers or not wait.bears(shard := ring.owners([bucket])[0]):
-            return replaced
-        note = Entry(next(self._ids), own, lookups.keys.tobytes(), text, 0, self._holder, bucket)
-        note.seal, note.payload = note.description_sum(), b""  # so its holder need not be reached
-        removed = [] if replaced is None else [(b"", replaced)]
-        is_sent = shard.post(Call(shard, protocol.Publish(self._job, [note], removed)))
-        return note.id if is_sent else replaced
+    def leave(self, changes: list[Change], deadline: float, wait: Wait) -> list[int | None]:
+        """Returns the id of each scope's note: the old one's, if its shard is too far to ask."""
+        ids, ring = [replaced for _, _, replaced in changes], self._placement.ring
+        if not ring.peers:
+            return ids
+        lookups = _lookups([scope for scope, _, _ in changes])
+        buckets, key = [bucket for (bucket,) in lookups.probes], lookups.keys[0].tobytes()
+        rows: dict[Peer, list[int]] = defaultdict(list)
+        for row, shard in enumerate(ring.owners(buckets)):
+            rows[shard].append(row)
+        calls = []
+        for shard in [each for each in rows if each.ready() and wait.bears(each)]:
+            calls.append(Call(shard, request := protocol.Publish(self._job, [], [])))
+            for row in rows[shard]:
+                (_, text, replaced), scope, ids[row] = changes[row], lookups.scopes[row], None
+                if replaced is not None:
+                    request.removed.append((b"", replaced))
+                if text is not None:
+                    note = Entry(next(self._ids), scope, key, text, 0, self._holder, buckets[row])
+                    # With a payload, its holder need not be reached.
+                    note.seal, note.payload, ids[row] = note.description_sum(), b"", note.id
+                    request.added.append(note)
+        exchange(calls, deadline)
+        return ids
 
-    def latest(self, scope: bytes, deadline: float, wait: Wait) -> Entry | None:
-        """The scope's newest note, if it arrives whole and in time."""
-        lookups, ring = _lookups(scope), self._placement.ring
-        (found,) = self._search.ask(ring, lookups, 1, deadline, wait) if ring.peers else [None]
-        return found[0] if found and found[0].scope == lookups.scopes[0] else None
+    def latest(self, scopes: list[bytes], deadline: float, wait: Wait) -> list[Entry | None]:
+        """Each scope's newest note, if it arrives whole and in time."""
+        lookups, ring = _lookups(scopes), self._placement.ring
+        if not ring.peers:
+            return [None] * len(scopes)
+        found = self._search.ask(ring, lookups, 1, deadline, wait)
+        return [
+            notes[0] if notes and notes[0].scope == scope else None
+            for notes, scope in zip(found, lookups.scopes, strict=True)
+        ]
 
 
-def _lookups(scope: bytes) -> Lookups:
-    scopes = [xxhash.xxh3_128_digest(b"note" + scope)]
-    return Lookups(scopes, _KEYS, cells.probes(scopes, _KEYS, [0.0], None), [0.0], False)
+def _lookups(scopes: list[bytes]) -> Lookups:
+    scopes = [xxhash.xxh3_128_digest(b"note" + scope) for scope in scopes]
+    keys, radii = np.zeros((len(scopes), 1), np.float32), [0.0] * len(scopes)
+    return Lookups(scopes, keys, cells.probes(scopes, keys, radii, None), radii, False)

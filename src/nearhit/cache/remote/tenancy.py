@@ -42,8 +42,6 @@ class Tenancy:
     ) -> None:
         """`room` gives the bytes that inherited entries may take under a quota."""
         self.quota = self._wanted = own_entries.capacity
-        self.assured = 0
-        self.claimed = 0  # bytes that the client has said it will fill
         self._served = True  # by `_home`, as far as that has said
         self._shortages, self._pressed_until = 0, -math.inf
         self.inherited = Index()
@@ -148,7 +146,7 @@ class Tenancy:
         used, counters, now = self._own_entries.used, self._counters(), time.monotonic()
         if self._shortages != (short := self._short()):
             self._shortages, self._pressed_until = short, now + _PRESSED
-        needed = self._wanted if now < self._pressed_until else max(2 * used, self.claimed)
+        needed = self._wanted if now < self._pressed_until else 2 * used
         report = protocol.Report(
             self._job, self._holder, self._wanted, used, published, leaving, counters, needed
         )
@@ -165,7 +163,7 @@ class Tenancy:
                 )
             if self._home is None:
                 deadline = min(deadline, time.monotonic() + _INHERITING)
-            self.quota, self.assured = max(quota.size, 0), quota.assured
+            self.quota = max(quota.size, 0)
             self._served, self._home, self._reported = quota.served, home, used
             self._inherit(home, {} if leaving else dict(quota.estates), deadline)
 

@@ -146,10 +146,7 @@ class Tenants:
             for arena, other in self._arenas.items()
             if other.estate and other.file is not None and other.report.job == report.job
         ]
-        assured = self._share(report, budget, budget)
-        return Quota(
-            self._share(report, budget, budget // _STEP), estates[-_MOST_OFFERED:], assured
-        )
+        return Quota(self._share(report, budget), estates[-_MOST_OFFERED:])
 
     def note(self, listing: Listing) -> None:
         if (tenant := self._arenas.get(listing.arena)) is not None and tenant.left_at is None:
@@ -205,8 +202,9 @@ class Tenants:
             used[tenant.report.job] += min(tenant.report.used, len(tenant.memory))
         return used
 
-    def _share(self, report: Report, budget: int, least: int) -> int:
-        """A client's part of the budget, where each needs `least` more than it says."""
+    def _share(self, report: Report, budget: int) -> int:
+        """A client's part of the budget, where each needs a step more than it says."""
+        least = budget // _STEP
         jobs: dict[str, list[Report]] = defaultdict(list, {report.job: [report]})
         for other in self._arenas.values():
             if other.left_at is None and other.report is not report:

@@ -4,11 +4,6 @@ A location where reuse pays always uses it. The others are put on trial, each wh
 schedule says, and as many as the loss budget can carry. Once the trials have shown that a location
 will repay its trial, all are tried. Until then, those that have waited longest come first.
 Exact hits within a round have their own account, `Repeats`.
-
-A declared FISTA is believed only after a dozen calls in a row, and short trials before then are
-wasted. So one location, the scout, is followed from the start. For a fixed-step solver it is
-followed through the `opening`, in which momentum would show. Where chunks move between clients, all
-follow those with the lowest positions.
 """
 
 import heapq
@@ -17,8 +12,6 @@ import threading
 from collections import OrderedDict, deque
 from collections.abc import Callable, Hashable, Iterator
 from typing import Any
-
-import xxhash
 
 from nearhit.cache.context import Context
 from nearhit.cache.policy.budget import (
@@ -52,18 +45,11 @@ _DEAR_REPAID = 5  # the same if that doubles a round, which lockstep suffers at 
 _MOST_LOSS = 3  # times the advance, that even such trials may lose
 _UNGATED = 0.7  # of a miss's cost, that is left if it skips the gates
 _MANY = 4  # locations
-_REFRESH_EVERY, _REFRESH_LOAD = 4, 0.3  # see `bearable_load`
-_SCOUT_LOSS = 0.5  # times the advance, by which the scout may overdraw it
 _OVERDRAFT = 0.5  # of a round's work
 _ROUNDS_TO_A_WARNING = 24
 
 Site = tuple[Hashable, ...]
 """A location, and the identity of any further arguments."""
-
-
-def _position(site: Site) -> float:
-    """A site's own number in [0, 1), which is the same on every client."""
-    return xxhash.xxh32_intdigest(repr(site).encode()) / 2**32
 
 
 class Admission:
@@ -80,8 +66,6 @@ class Admission:
         lock: threading.Lock,
         release: Callable[[Location], None],
         warn: Callable[[str], None],
-        declared: bool,
-        opening: int = 0,
     ) -> None:
         self.counts, self.lock, self._release, self._warn = counts, lock, release, warn
         self._cost_rule, self._announced = context.cost_rule, len(context.iterations or ())
@@ -90,17 +74,14 @@ class Admission:
         self._store, self._uncharged = context.store, context.uncharged_locations
         self._charged = 0  # of the places
         self.told = False  # whether the caller marks its iterations
-        self.moving = False  # whether a location may arrive in a trial that another client began
         self.iteration = 0
         self.round = 0  # counts only the iterations that had a call
-        self.pace = 0.0  # the root-mean-square step of the last round's calls
+        self.last_called = 0  # the iteration
 
         # Of this round:
         self.calls = 0
-        self.squared_steps = 0.0
         self.bypassed_seconds = 0.0  # that the budget has yet to be told of
         self._starts = self._extensions = math.inf  # of trials, that it may still make
-        self._share = math.inf  # of the positions, that are on trial while chunks are moving
         self._turned_away = 0  # calls, for want of room for their locations
         self._promised = 0  # further calls, to the trials that it has begun or continued
         self._unknown: dict[Site, int] = {}  # iterations waited, where there is no `Location`
@@ -114,9 +95,6 @@ class Admission:
         self._trial_loss = 0.0  # seconds until a location's first hit: the most of late
         self._repeats = Repeats()
         self._proven, self._proven_until = False, 0  # whether a trial is expected to be repaid
-        self._declared, self._opening = declared, opening
-        self._scout: Location | None = None
-        self._scouted = 0.0  # the share of the positions that stand in for it
         self._lockstep, self.timed_round = Lockstep(), -1
         self._gain = self._gain_of_hits = 0.0  # seconds, were it not for waiting for other ranks
         self._invested = 0.0  # seconds that have gone on new memory
@@ -134,14 +112,12 @@ class Admission:
             with self.lock:
                 if not self.told and self._all_were_called():  # or another thread came first
                     self._next_round()
-        self.calls += 1
+        self.calls, self.last_called = self.calls + 1, self.iteration
         self._repeats.calls.append(site)
-        repeats = site in self._repeats.sites and not self.moving
+        repeats = site in self._repeats.sites
         if place is None:
             waited = self._last_unknown.get(site, 0)
-            is_next = self._starts >= 1 and waited >= self._turn
-            is_next = is_next or repeats
-            if self.told and not (_position(site) < self._share if self.moving else is_next):
+            if self.told and not (repeats or (self._starts >= 1 and waited >= self._turn)):
                 self.counts.bypassed += 1
                 self._unknown[site] = waited + 1
                 return None
@@ -151,19 +127,12 @@ class Admission:
                     self.calls -= not self.told  # a round ends by the calls at known locations
                     return None
         schedule, streak, place.repeats = place.schedule, place.streak, repeats
-        if place.unjudged == self.round:
-            return place
-        if schedule.paying or (
-            _position(site) < self._scouted if self.moving else place is self._scout
-        ):
+        if schedule.paying or place.unjudged == self.round:
             return place
         if self.iteration >= schedule.resume:
-            if self.moving:  # every client must choose the same ones
-                if _position(site) < self._share:
-                    return place
-            elif repeats and place.round == self.round:
+            if repeats and place.round == self.round:
                 return place
-            elif not (streak and place.round >= self.round - 1):
+            if not (streak and place.round >= self.round - 1):
                 # Once a call has bypassed, its repeat must not get a near hit.
                 was_called = self.told and place.iteration == self.iteration
                 if self._starts >= 1 and place.waited >= self._turn and not was_called:
@@ -175,13 +144,8 @@ class Admission:
             elif self._extensions > 0:
                 self._extensions -= 1
                 return place
-        if self.round <= place.watched_until:
-            place.only_watched = self.round
-            return place
         if place.approximated == self.round:  # this call may repeat that one
             return place
-        self.squared_steps += place.squared_step
-        place.bypassed += 1
         place.waited += place.iteration != self.iteration
         place.iteration = self.iteration
         if repeats and not place.unplaced:
@@ -203,8 +167,6 @@ class Admission:
             place.waited = self._unknown.pop(site, 0) or self._last_unknown.get(site, 0)
             if site in self._last_unknown:
                 place.iteration = self.iteration - 1
-            if (self._declared or self._opening) and len(self.places) == 1:
-                self._scout = place
             if not self.told:
                 self._go_on_opening()
         return place
@@ -235,7 +197,6 @@ class Admission:
                 schedule.resume = 0
             elif not self.can_afford_more:
                 self._starts = self._extensions = 0.0
-                self._share = min(self._share, self._scouted)
 
     def record_exact(
         self, place: Location, is_first: bool, work: float, spent: float, saved: float
@@ -254,7 +215,7 @@ class Admission:
 
         While calls that skip the gates get such hits for less, it is no gain of the gates'.
         """
-        if not self._repeats.sites or self.moving:
+        if not self._repeats.sites:
             return self.record(place, saved, spent, saved)
         self.record(place, saved, spent / 2, 0.0, hopeless=True)
         self._repeats.record(True, spent / 2, saved, spent / 2, place.size)
@@ -266,15 +227,12 @@ class Admission:
     def time_round(self, now: float) -> None:
         """At a round's first lookup. Among many locations, the ranks' hits even out."""
         is_first, self.timed_round = self.timed_round != self.round, self.round
-        if is_first and self._cost_rule and not self.has_many_locations:
+        if is_first and self._cost_rule and self._last_calls < _MANY:
             self._lockstep.begin_round(self.round, now, self._gain)
 
-    def wait_for(self, place: Location, excess: float, opens: int) -> None:
-        """Rest a location that has yet to hit, as `ProbeSchedule.wait_for` says."""
-        may_rest = self._cost_rule and not self._proven
-        has_scouted = self._declared and place is self._scout
-        if may_rest and place.schedule.wait_for(self.iteration, excess, opens) and has_scouted:
-            self._scout = None
+    def rest_until(self, place: Location, iteration: int) -> None:
+        if self._cost_rule and iteration > self.iteration:
+            place.schedule.resume = max(place.schedule.resume, iteration)
 
     def invest(self, seconds: float) -> None:
         """Count a cost that is paid once, and so says nothing of the calls to come."""
@@ -282,20 +240,9 @@ class Admission:
         self._invested += seconds
 
     @property
-    def bearable_load(self) -> float:
-        """The share of its allowance beyond which a result is computed again in this iteration.
-
-        In lockstep an iteration lasts as long as its slowest client. So results that the gates
-        would soon refuse are renewed early, in iterations that all clients share.
-        """
-        if self._lockstep.on_the_beat:
-            return 0.0 if self.iteration % BEAT else 1.0
-        return _REFRESH_LOAD if self._cost_rule and self.iteration % _REFRESH_EVERY == 0 else 1.0
-
-    @property
-    def has_many_locations(self) -> bool:
-        """Whether what the scout spends is small beside a round's work."""
-        return self._last_calls >= _MANY
+    def is_on_the_beat(self) -> bool:
+        """Whether a near hit would shorten this iteration, where ranks wait for one another."""
+        return not (self._lockstep.on_the_beat and self.iteration % BEAT)
 
     @property
     def can_afford_more(self) -> bool:
@@ -369,9 +316,7 @@ class Admission:
             self._store.charge(-_LOCATION)
         elif refund:
             self._uncharged.release()
-        self._release(place := self.places.pop(site))
-        if place is self._scout:
-            self._scout = None
+        self._release(self.places.pop(site))
 
     def _all_were_called(self) -> bool:
         return self.calls >= min(len(self.places), MAX_LOCATIONS // 8)
@@ -390,8 +335,7 @@ class Admission:
 
     def _next_round(self) -> None:
         self.round, self.iteration = self.round + 1, self.iteration + 1
-        self.pace = math.sqrt(self.squared_steps / max(self.calls, 1))
-        self._last_calls, self.calls, self.squared_steps = self.calls, 0, 0.0
+        self._last_calls, self.calls = self.calls, 0
         self._last_unknown, self._unknown, self._turned_away = self._unknown, {}, 0
         excess = -self._store.room_for_records // _LOCATION  # as the client's quota has shrunk
         for _ in range(min(excess, self._charged)):
@@ -403,8 +347,6 @@ class Admission:
         self.budget.next_round()
         if self.told and self.iteration == 1:
             self.budget.round_work = self.budget.work
-        if not (self._declared or (self.round < self._opening and self.budget.is_ample)):
-            self._scout = None
         self._plan_trials()
         if self.told:
             self._repeats.next_round(self.iteration, self._size_at)
@@ -432,10 +374,7 @@ class Admission:
             budget.round_work = max(
                 budget.round_work, budget.work / max(calls, 1) * len(self.places)
             )
-            free = budget.balance / cost - self._promised
-            # Once a location has come again this early, even a short trial can hit on a repeat.
-            wasted = self._declared and not self.round and free < LONG_TRIAL * calls
-            self._starts = 0.0 if wasted else free / TRIAL
+            self._starts = (budget.balance / cost - self._promised) / TRIAL
 
     def _plan_trials(self) -> None:
         """Decide how many trials the next round may start, and how many older ones may go on.
@@ -448,28 +387,21 @@ class Admission:
         if not (cost := self._trial_cost()):
             if self.can_afford_more:  # one trial will show it
                 self._starts = max(self._starts, 1.0)
-                self._share = max(self._share, 1 / self._last_calls)
             return
-        count, advance = self._last_calls, self.budget.advance
-        if self.budget.balance + self._invested < -_SCOUT_LOSS * advance:
-            self._scout = None
-        self._scouted = min(advance / (LONG_TRIAL * cost), 1.0) / count if self._scout else 0.0
+        count = self._last_calls
         calls, hits, gain = self._tried
         left = self._announced - self.iteration - TRIAL if self._announced else SHORT_SOLVE / 2
         needed = _REPAID * TRIAL * cost
         if cost * count > self.budget.round_work:
             needed = max(needed, _DEAR_REPAID * self._trial_loss)
-        if hits > (0.5 if self._declared else 1.5) and gain * left > needed * calls:
+        if hits > 1.5 and gain * left > needed * calls:
             self._proven_until = max(self._proven_until, self.round + TRIAL)
         self._proven = self.round < self._proven_until
         if self._proven and self.can_afford_more:
-            self._starts = self._extensions = self._share = math.inf
+            self._starts = self._extensions = math.inf
             return
         free = self.budget.balance / cost - self._promised
         self._starts, self._extensions = free / TRIAL, math.floor(free) / _LASTING
-        # What a FISTA spent on other chunks before any can hit, its scouts would lack at the end.
-        is_early = self._declared and self._scout and not self.budget.saved
-        self._share = max(0.0 if is_early else free / _LASTING / count, self._scouted)
         if free < LONG_TRIAL * count:
             few = max(min(free / LONG_TRIAL, count / _SPACING), min(self._starts, 1.0))
             if few < 1:  # a single trial may also use what the rest of the solve will earn

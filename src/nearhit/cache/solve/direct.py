@@ -60,7 +60,7 @@ class Direct:
         if (x := self._to_put(request)) is None:
             return False
         y = values.joined(result[0])
-        metadata = Metadata(y.dtype.str, y.shape, b"", x.digest(), result[1])
+        metadata = Metadata(y.dtype.str, y.shape, x.digest(), result[1])
         return self._entries.put(x.scope, x.encoded.key, y, metadata) is not None
 
     @contextmanager
@@ -68,7 +68,7 @@ class Direct:
         if (x := self._to_put(request)) is None:
             yield like.empty()
             return
-        metadata = Metadata(like.dtype, like.shape, b"", x.digest())
+        metadata = Metadata(like.dtype, like.shape, x.digest())
         with self._entries.putting(x.scope, x.encoded.key, metadata) as draft:
             yield metadata.over(draft.payload)
 

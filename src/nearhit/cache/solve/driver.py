@@ -12,15 +12,13 @@ from typing import Any
 
 import numpy as np
 
-from nearhit.cache.keys.key import Encoded
+from nearhit.cache import values
+from nearhit.cache.keys.key import Encoded, as_floats, distance
 from nearhit.cache.local.entry import Entry
 from nearhit.cache.local.metadata import Form, Metadata
 from nearhit.cache.operator_entries import OperatorEntries, deadline_for
-from nearhit.cache.policy.declaration import HAS_MOMENTUM, PASSED_UP, DeclarationCheck
-from nearhit.cache.policy.momentum import OPENING
-from nearhit.cache.policy.reuse import ReusePolicy
+from nearhit.cache.policy.declaration import BAD_AUDIT, PASSED_UP
 from nearhit.cache.solve.admission import Admission
-from nearhit.cache.solve.handover import Handover
 from nearhit.cache.solve.inputs import Input, RawInput
 from nearhit.cache.solve.judge import Judge, Miss
 from nearhit.cache.solve.keeping import Keeper, Result
@@ -58,23 +56,12 @@ class Driver:
     def __init__(self, entries: OperatorEntries) -> None:
         self._entries, self._declared, self._counts = entries, entries.declared, entries.counts
         self._context, self._lock, self._usage = entries.context, entries.lock, entries.usage
-        gates, iterations = self._declared.gates, self._context.iterations
-        self._check = DeclarationCheck(len(iterations or ())) if gates.lag else None
-        self._policy = ReusePolicy(gates, iterations, check=self._check)
         self._offers = Offers(entries)
-        self.keeper = Keeper(entries, self._offers, self._policy)
-        self._handover = Handover(entries, self._policy)
+        self.keeper = Keeper(entries, self._offers)
         self.admission = Admission(
-            self._context,
-            self._counts,
-            self._lock,
-            self.keeper.abandon,
-            self._warn_aside,
-            gates.lag,
-            OPENING if self._declared.gated else 0,
+            self._context, self._counts, self._lock, self.keeper.abandon, self._warn_aside
         )
-        first = (iterations or range(0)).start
-        self._judge = Judge(self._declared, self._policy, self.admission, self.warn, first)
+        self._judge = Judge(self._declared, self._context.iterations, self.admission, self.warn)
         self._touching = 0.0, 0.0  # the arena's seconds that have been counted
         self._sees_repeats = False  # of an input within one iteration
         self._warnings: set[str] = set()
@@ -96,7 +83,7 @@ class Driver:
         if request.whole_identity:  # here, so that it counts as the cache's time
             request.identity = request.whole_identity()
         if (x := Input.of(request, self._entries)) is None:
-            self.pass_by(place)
+            self.pass_by()
             return None
         outcome = self._look_up(place, x, deadline_for(entered), copy, insist)
         place.iteration = self.admission.iteration
@@ -112,15 +99,14 @@ class Driver:
         outcome.spent = time.perf_counter() - started
         return outcome
 
-    def pass_by(self, place: Location) -> None:
+    def pass_by(self) -> None:
         """Count an admitted call that was not looked up after all."""
         with self._lock:
             self._counts.bypassed += 1
-            place.bypassed += 1
 
     def leave_unjudged(self, place: Location) -> None:
         """`pass_by` for an input that was computed. Its repeats must not get a near hit."""
-        self.pass_by(place)
+        self.pass_by()
         if self.admission.told:
             place.unjudged = self.admission.round
 
@@ -142,7 +128,7 @@ class Driver:
                 self.admission.record_exact(place, hit.is_first, worth, hit.since - started, worth)
 
     def withdraw(self, hit: Hit) -> None:
-        """Undo a late hit. The policy still counts it as reused, which errs safely."""
+        """Undo a late hit. Its track still counts it as reused, which errs safely."""
         self._entries.withdraw([hit.used])
         with self._lock:
             if hit.answer and not hit.was_given:
@@ -152,7 +138,9 @@ class Driver:
     def _may_want(self, miss: Miss) -> bool:
         """As far as can be told before the result is known, which is taken to be as large."""
         seconds = min(miss.place.seconds, default=self._usage.recompute)
-        return miss.is_audit or self._is_worth_storing(miss, miss.x.keyed.nbytes, seconds)
+        return miss.audited is not None or self._is_worth_storing(
+            miss, miss.x.keyed.nbytes, seconds
+        )
 
     def wants(self, miss: Miss, size: int, seconds: float) -> bool:
         """Whether a result of `size` bytes, which took `seconds`, is to be stored."""
@@ -178,14 +166,35 @@ class Driver:
         started, stored = time.perf_counter(), False
         self.time(miss, seconds, timed)
         wanted = result and self.wants(miss, sum([y.nbytes for y in result[0]]), seconds)
-        if result and (wanted or miss.is_audit):
-            examined = self.keeper.examine(miss.place, miss.x, result, miss.offer, miss.decision)
-            if examined and wanted:
-                self.keeper.make_room(miss.place, miss.offer, bool(miss.is_first))
-                entry = self._entries.put(miss.x.scope, miss.x.encoded.key, *examined)
-                stored = self.adopt(miss, entry, examined[1])
+        examined = (
+            self.examine(miss, result) if result and (wanted or miss.audited is not None) else None
+        )
+        if examined and wanted:
+            self.keeper.make_room(miss.place, miss.offer, bool(miss.is_first))
+            entry = self._entries.put(miss.x.scope, miss.x.encoded.key, *examined)
+            stored = self.adopt(miss, entry, examined[1])
         self.end(miss, seconds, time.perf_counter() - started)
         return stored
+
+    def examine(self, miss: Miss, result: Result) -> tuple[np.ndarray, Metadata] | None:
+        """Complete any audit. Returns what to store, if it is finite."""
+        (arrays, form), audits = result, self._judge.audits
+        key, size = self._gauged(arrays)
+        if not (math.isfinite(size) or all(np.isfinite(y).all() for y in arrays)):
+            return None
+        if miss.audited is not None:
+            where = self.admission.iteration, miss.x.request.location
+            with self._lock:
+                audits.judge(distance(key, miss.audited), size, miss.offer.identical, where)
+            if audits.alarms:
+                self.warn(BAD_AUDIT)
+        y = values.joined(arrays)
+        return y, Metadata(y.dtype.str, y.shape, miss.x.digest(), form)
+
+    def _gauged(self, arrays: list[np.ndarray]) -> tuple[np.ndarray, float]:
+        """The key and the norm of a result."""
+        numbers = [as_floats(values.in_memory_order(y)) for y in arrays]
+        return self._context.gauge.of(numbers[0] if len(numbers) == 1 else np.concatenate(numbers))
 
     def time(self, miss: Miss, seconds: float, timed: bool) -> None:
         """Learn what results take to compute. A first call may also have made plans."""
@@ -201,6 +210,8 @@ class Driver:
             return False
         place, x = miss.place, miss.x
         self._context.store.show_neighbours(entry)
+        if self._declared.gated and miss.is_first is None:
+            self._offers.note_products(place, x, entry)
         with self._lock:
             place.entries.append(entry)
             self._remember(place, x.scope, x.encoded, Offer([entry], [metadata], EXACT_FIT, True))
@@ -208,10 +219,6 @@ class Driver:
 
     def end(self, miss: Miss, seconds: float, spent: float) -> None:
         """Charge a miss, which has cost `spent` seconds since its lookup."""
-        if miss.decision:
-            started = time.perf_counter()
-            self._handover.leave(miss.place, miss.x, miss.place.streak)
-            spent += time.perf_counter() - started
         work = self._usage.recompute if not miss.place.seconds else seconds
         with self._lock:
             spent = max(miss.spent + spent - self._charge_arena(), 0.0)
@@ -224,25 +231,17 @@ class Driver:
         with self._lock:
             self._charge_arena()
             self.admission.next_iteration()
-            self._handover.next_iteration()
-            self.admission.moving = self._handover.active
 
     def finish(self) -> None:
-        """Raise if a false declaration may have sent the solve off course."""
+        """Raise, once, if a false declaration may have sent the solve off course."""
         admission = self.admission
-        counted = admission.told or len(admission.places) == 1  # or else rounds are an estimate
-        check, self._check = self._check, None
-        if check:
-            done = admission.iteration + bool(admission.calls)
-            if announced := len(self._context.iterations or ()):
-                counted |= done == announced + 1  # all of them, and a call after the loop
-            check.called_in = min(done, admission.round + bool(admission.calls))
-            check.finish(self._declared.name, done if counted else None, admission.told)
+        is_counted = admission.told or len(admission.places) == 1  # or rounds are an estimate
+        self._judge.ending.check(admission.last_called + 1 if is_counted else None)
 
     def report(self) -> dict[str, Any]:
         with self._lock:
             self._charge_arena()
-            return self._policy.report() | self.admission.report()
+            return self._judge.audits.report() | self.admission.report()
 
     def warn(self, message: str, *details: object, about: str = "the operator") -> None:
         """Once for each message."""
@@ -254,7 +253,7 @@ class Driver:
         self.warn(self._declared.why_exact)
 
     def _warn_aside(self, why: str) -> None:
-        if not self._warnings & {self._declared.why_exact, HAS_MOMENTUM}:  # which have said why
+        if self._declared.why_exact not in self._warnings:  # which has said why
             self.warn("%s", why, about="the cache is stepping aside for")
 
     def _charge_arena(self) -> float:
@@ -274,8 +273,8 @@ class Driver:
     def _look_up(
         self, place: Location, x: Input, deadline: float, copy: bool, insist: bool
     ) -> Hit | Miss:
-        admission, offers, handover = self.admission, self._offers, self._handover
-        now, iteration, is_shared, was_given = admission.round, admission.iteration, False, False
+        admission, offers = self.admission, self._offers
+        now, is_shared, was_given = admission.round, False, False
         read: list[Entry] = []  # before this client's copies have taken their place
         place.size = x.keyed.nbytes
         with self._lock:
@@ -287,7 +286,7 @@ class Driver:
                 return Miss(place, x, promising=True, is_first=is_first)
             was_given = not offer.identical and self._context.store.repeatable.hold(offer.used)
             until = math.inf if was_given and insist else deadline
-            if (stored := offers.read(x, offer, until, copy)) is None:
+            if (stored := offers.read(offer, until, copy)) is None:
                 if not (was_given and time.monotonic() > until):
                     answer.offer = None
                 return Miss(place, x, offer, promising=True, is_first=is_first)
@@ -301,21 +300,21 @@ class Driver:
             if stored is None:
                 return Miss(place, x, promising=True, is_first=is_first)
         else:
-            if admission.told:
-                handover.take(place, x, iteration, now, deadline)
             store = self._context.store
-            searching = store.in_cluster and not handover.active
-            offer = offers.find(place, x, deadline, "paying" if searching else "local")
+            offer = offers.find(place, x, deadline, "paying" if store.in_cluster else "local")
             with self._lock:
-                miss = self._judge.decide(place, x, offer)
-                offer = offers.as_returned(place, offer)
-                if miss.decision and miss.decision.reuse:
-                    offer = offers.repaying(place, x, offer, miss.decision.gain, now)
-                if doubt := self._policy.doubt:
-                    self.warn("less is reused, since %s", doubt)
-            reuse = miss.decision and miss.decision.reuse
-            stored = offers.read(x, offer, deadline, copy) if reuse else None
-            if stored is not None and searching and not store.owns(offer.entries[0]):
+                miss, reuse = self._judge.decide(place, x, offer)
+                is_audit = reuse and self._declared.checked and self._judge.audits.is_due()
+                if reuse and not (is_audit or offer.identical):
+                    place.track.count_hit()
+            if reuse and self._declared.gated and not offer.identical:
+                offer = offers.corrected(place, x, offer)
+            stored = offers.read(offer, deadline, copy) if reuse else None
+            if is_audit and stored is not None:
+                store.withdraw(offer.used[:1])
+                result = values.rebuilt(stored, offer.described[0].form)
+                miss.audited, stored = self._gauged(values.take_apart(result, "")[0])[0], None
+            if stored is not None and not store.owns(offer.entries[0]):
                 is_shared, read = offer.identical, offer.used
                 offer = offer._replace(entries=list(map(store.own_copy, offer.entries)))
                 self.keeper.borrow(place, offer.entries[0])
@@ -323,10 +322,7 @@ class Driver:
             with self._lock:
                 answer = self._remember(place, x.scope, x.encoded, kept)
             if stored is None:
-                if miss.is_audit:
-                    miss.offer = offers.for_audit(x, offer, deadline)
                 return miss
-            handover.leave(place, x, place.streak + 1)
         form, used = offer.described[0].form, read or offer.used
         return Hit(stored, form, deadline, place, used, answer, is_first, is_shared, was_given)
 
@@ -335,7 +331,7 @@ class Driver:
     ) -> tuple[Offer, np.ndarray | None, list[Entry]]:
         """Without the gates. No such hit is audited, so there is none after a bad audit."""
         store = self._context.store
-        offer = self._offers.identical(x, deadline) if self._policy.trust == 1 else NO_OFFER
+        offer = NO_OFFER if self._judge.audits.alarms else self._offers.identical(x, deadline)
         read = offer.entries
         stored = self._entries.read(read[0], deadline, copy) if read else None
         if stored is not None and not store.owns(offer.entries[0]):

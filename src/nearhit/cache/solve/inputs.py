@@ -42,10 +42,6 @@ class RawInput:
     def size(self) -> int:
         return sum([x.nbytes for x in self.arrays])
 
-    def copy_arrays(self) -> None:
-        """Before they are overwritten."""
-        self.arrays = [x.copy("K") for x in self.arrays]
-
 
 @dataclass(slots=True)
 class Input:

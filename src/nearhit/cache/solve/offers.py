@@ -2,7 +2,6 @@
 
 import math
 from collections import deque
-from itertools import compress
 
 import numpy as np
 
@@ -14,26 +13,19 @@ from nearhit.cache.local.metadata import Metadata, read_metadata
 from nearhit.cache.native._vectors import gram
 from nearhit.cache.operator_entries import OperatorEntries
 from nearhit.cache.policy import energy
-from nearhit.cache.policy.each import Each
-from nearhit.cache.policy.gates import CAUTIOUS, fit_blends
-from nearhit.cache.policy.reuse import AUDIT_SHARE
+from nearhit.cache.policy.gates import DEPTH, Fit, fit_blend
+from nearhit.cache.policy.watch import AUDIT_SHARE
 from nearhit.cache.solve.inputs import Input
 from nearhit.cache.solve.locations import Answer, Location, Offer
 from nearhit.cache.store import Reach
 
 _BLENDABLE = frozenset(np.dtype(code).str for code in "fdFD")
 _MOST_REPEATS = round(1 / AUDIT_SHARE)  # of an exact answer, before the policy is asked again
+_KEPT = 3  # results of an undeclared linear operator, whose solver may go back to an input
 _MOST_ANSWERS = 4096  # of one location in one round
 _FREE_ANSWERS, _ANSWER = 2, 8 << 10  # those that a location's charge covers; each other's bytes
-# The fits of no entry, and of one whose input is the same.
-_NO_FIT = fit_blends([[0.0, 0.0]] * 2, 0.0, linear=False)
-EXACT_FIT = fit_blends([[1.0, 1.0]] * 2, 0.0, linear=False)
-NO_OFFER = Offer([], [], _NO_FIT, False)
-
-
-def are_alike(x: np.ndarray, y: np.ndarray) -> bool:
-    """Whether a symmetric operator could make `y` from `x`."""
-    return (x.size, x.dtype.kind) == (y.size, y.dtype.kind) and y.dtype.str in _BLENDABLE
+EXACT_FIT = Fit([1.0], 0.0)
+NO_OFFER = Offer([], [], Fit([], math.inf), False)
 
 
 class Offers:
@@ -43,8 +35,9 @@ class Offers:
         self._entries, self._store, declared = entries, entries.context.store, entries.declared
         self._per_location = declared.per_location
         self._blends, self._checked = declared.gated, declared.checked
-        several = declared.linear and declared.checked
-        self.depth = max(declared.gates.depth, CAUTIOUS.depth) if several else 1
+        self.depth = (
+            DEPTH if declared.gated else _KEPT if declared.linear and declared.checked else 1
+        )
         """The most entries in an offer."""
 
     def repeated(self, place: Location, x: Input, now: int) -> Answer | None:
@@ -107,12 +100,9 @@ class Offers:
         with self._entries.lock:
             place.entries = place.entries or deque(earlier)
             known = list(place.entries)
-        own, handed = list[Entry](), list[Entry]()
-        for entry in known:
-            if entry.scope == x.scope and (entry.stored or not store.owns(entry)):
-                (own if store.owns(entry) else handed).append(entry)
-        if handed:
-            own += store.reachable(handed, deadline, usage)
+        own = [each for each in known if each.scope == x.scope and each.stored and store.owns(each)]
+        if borrowed := [each for each in known if each.scope == x.scope and not store.owns(each)]:
+            own += [each for each in borrowed if store.can_fetch(each, deadline, usage)]
         entries = within(own, key, radius, self.depth) if own else []
         key_bytes = key.tobytes()
         is_new = all(entry.key_bytes != key_bytes for entry in entries)
@@ -124,18 +114,18 @@ class Offers:
             # Another client may have had this very input, and no gate refuses that result.
             entries = store.find(x.scope, key, 0.0, 1, deadline, usage, reach) or entries
         if not entries:
-            return Offer([], [], _NO_FIT._replace(norm=_length(key)), False)
+            return NO_OFFER
         described = [read_metadata(entry.metadata) for entry in entries]
         for entry, metadata in zip(entries, described, strict=True):
             if exact or (entry.key_bytes == key_bytes and _is_input_of(x, metadata)):
-                return Offer([entry], [metadata], EXACT_FIT._replace(norm=_length(key)), True)
+                return Offer([entry], [metadata], EXACT_FIT, True)
         blendable = (
             self._blends
             and described[0].dtype in _BLENDABLE
             and len({(each.dtype, each.shape, each.form) for each in described}) == 1
         )
         products = gram([key_bytes, *[entry.key_bytes for entry in entries]])
-        return Offer(entries, described, fit_blends(products, radius, blendable), False)
+        return Offer(entries, described, fit_blend(products, blendable), False)
 
     def identical(self, x: Input, deadline: float) -> Offer:
         """An entry for this very input, here or wherever it pays to look."""
@@ -146,59 +136,37 @@ class Offers:
                 return Offer([entry], [metadata], EXACT_FIT, True)
         return NO_OFFER
 
-    def read(self, x: Input, offer: Offer, deadline: float, copy: bool) -> np.ndarray | None:
+    def note_products(self, place: Location, x: Input, entry: Entry) -> None:
+        """For `corrected`, as an entry is about to join the location's."""
+        entries, products = [*place.entries][1 - DEPTH :], dict[tuple[int, int], float]()
+        if not x.has_changed():
+            given = values.arranged(x.request.arrays, read_metadata(entry.metadata).form)
+            for each in (*entries, entry):
+                products[entry.id, each.id] = energy.product(given, self._entries.in_place(each))
+        kept = {each.id for each in entries}
+        place.products = products | {ids: v for ids, v in place.products.items() if ids[1] in kept}
+
+    def corrected(self, place: Location, x: Input, offer: Offer) -> Offer:
+        """The offer with the weights of `energy`. Its entries are verified as they are blended."""
+        ids = [entry.id for entry in offer.entries]
+        among = np.array(
+            [[place.products.get((max(a, b), min(a, b)), np.nan) for a in ids] for b in ids]
+        )
+        if len(offer.used) < 2 or not np.isfinite(among).all():
+            return offer
+        given = values.arranged(x.request.arrays, offer.described[0].form)
+        across = np.array([energy.product(given, self._entries.in_place(e)) for e in offer.entries])
+        return offer._replace(fit=energy.corrected(offer.fit, x.encoded.norm, across, among))
+
+    def read(self, offer: Offer, deadline: float, copy: bool) -> np.ndarray | None:
         """The offer's result as it is stored, verified as it is copied or blended."""
-        if offer.identical:
-            return self._entries.read(offer.entries[0], deadline, copy)
-        used = offer.fit.used
-        entries, described = list(compress(offer.entries, used)), offer.described[0]
-        weights = list(compress(offer.fit.weights, used))
-        products = [(each.input_digest, each.products) for each in compress(offer.described, used)]
-        if offer.corrects:
-            given = values.arranged(x.request.arrays, described.form)
-            if not math.isfinite(blend_energy := energy.blend_energy(products, weights)):
-                return None
-            weights = [energy.UNDERSIZED * weight for weight in weights]
-        elif weights == [1.0]:
+        entries, weights = offer.used, list(filter(None, offer.fit.weights))
+        if weights == [1.0]:
             return self._entries.read(entries[0], deadline, copy)
-        out = described.empty()
-        if not self._store.blend(entries, weights, out, deadline, self._entries.usage):
-            return None
-        if offer.corrects:
-            if not are_alike(given, out):
-                return None
-            energy.correct(out, given, blend_energy)
-        return out
-
-    def as_returned(self, place: Location, offer: Offer) -> Offer:
-        """The offer, saying whether a hit on it would now be corrected."""
-        if offer.identical or not (self._blends and offer.entries and place.symmetric):
-            return offer
-        used = [(e.input_digest, e.products) for e in compress(offer.described, offer.fit.used)]
-        if place.bears_lag:  # which can do without, as when its earlier inputs had few zeros
-            return offer._replace(
-                corrects=math.isfinite(energy.blend_energy(used, [1] * len(used)))
-            )
-        return offer._replace(corrects=any(products for _, products in used))
-
-    def repaying(self, place: Location, x: Input, offer: Offer, gain: float, now: int) -> Offer:
-        """The offer for a hit of round `now`, with the weights of a `repayment`. Hold the lock."""
-        if not (place.bears_lag and offer.corrects and (fit := offer.fit).several):
-            return offer
-        repayment, key = place.sequences[-1].repayment, x.encoded.key
-        stored = np.array([np.frombuffer(entry.key_bytes, key.dtype) for entry in offer.entries])
-        aimed = fit_blends(gram([repayment.aim(key, now), *stored]), x.encoded.radius, linear=True)
-        repayment.record(np.array(True), key, stored, np.array(fit.weights), gain, now)
-        if aimed.used != fit.used:
-            return offer
-        return offer._replace(fit=fit._replace(weights=aimed.weights))
-
-    def for_audit(self, x: Input, offer: Offer, deadline: float) -> Offer:
-        """The offer with the key of what a hit would return, if its entries' keys don't give it."""
-        if not offer.corrects or (blend := self.read(x, offer, deadline, True)) is None:
-            return offer
-        self._store.withdraw(offer.used[:1])
-        return offer._replace(audit_key=self._entries.context.gauge.of(blend)[0])
+        out = offer.described[0].empty()
+        return (
+            out if self._store.blend(entries, weights, out, deadline, self._entries.usage) else None
+        )
 
 
 def _question(scope: bytes, encoded: Encoded) -> tuple[bytes, bytes, float]:
@@ -208,7 +176,3 @@ def _question(scope: bytes, encoded: Encoded) -> tuple[bytes, bytes, float]:
 def _is_input_of(x: Input, metadata: Metadata) -> bool:
     """For an entry whose key equals the input's."""
     return x.encoded.exact or metadata.input_digest == x.digest()
-
-
-def _length(x: np.ndarray) -> Each:
-    return math.sqrt(gram([x])[0][0])

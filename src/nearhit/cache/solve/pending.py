@@ -71,7 +71,9 @@ class Pending:
         driver, keeper = self._driver, self._driver.keeper
         (miss, seconds), began = self._claim(request), time.perf_counter()
         expected = min(miss.place.seconds, default=1e-9) if miss else 0.0
-        if miss is None or not (driver.wants(miss, like.size, expected) or miss.is_audit):
+        if miss is None or not (
+            driver.wants(miss, like.size, expected) or miss.audited is not None
+        ):
             yield (y := like.empty())
             seconds += time.perf_counter() - began
             if miss:
@@ -79,17 +81,13 @@ class Pending:
             else:
                 driver.admission.bypassed_seconds += time.perf_counter() - began
         else:
-            if keeper.needs_input(miss.place):
-                miss.x.request.copy_arrays()
             keeper.make_room(miss.place, miss.offer)
             with self._entries.putting(miss.x.scope, miss.x.encoded.key, like) as draft:
                 entered = time.perf_counter()
                 yield (y := like.over(draft.payload))
                 computing = time.perf_counter() - entered
                 driver.time(miss, seconds := seconds + computing, not self._in_batch)
-                examined = keeper.examine(
-                    miss.place, miss.x, ([y], Form()), miss.offer, miss.decision
-                )
+                examined = driver.examine(miss, ([y], Form()))
                 draft.metadata = msgspec.msgpack.encode(examined[1]) if examined else None
             if examined:
                 driver.adopt(miss, draft.entry, examined[1])

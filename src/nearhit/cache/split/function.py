@@ -1,13 +1,14 @@
 """The simple use of a split operator: wrap a function of one whole location."""
 
-from collections.abc import Callable
+import time
+from collections.abc import Callable, Iterable, Iterator
 from typing import Any
 
 import numpy as np
 
+from nearhit.cache.linear.calls import Calls
 from nearhit.cache.policy.counts import Counts
 from nearhit.cache.split.group import ExchangingGroup
-from nearhit.cache.split.near_misses import Stages, Take
 from nearhit.cache.split.operator import SplitOperator
 from nearhit.cache.untraced import untraced
 from nearhit.cache.values import as_array
@@ -24,12 +25,12 @@ class SplitFunction:
     """
 
     def __init__(
-        self, name: str, group: ExchangingGroup, make: Callable[..., SplitOperator]
+        self, name: str, group: ExchangingGroup, make: Callable[..., SplitOperator | Calls]
     ) -> None:
-        """`make` takes the `locations`, `rows` and `shape` of a `SplitOperator`."""
+        """`make` takes the `locations`, `rows` and `shape`, and gives what decides on reuse."""
         self._name, self._group, self._make = name, group, make
         self._function: Callable[[np.ndarray, int], Any] | None = None
-        self._split: SplitOperator | None = None
+        self._split: SplitOperator | Calls | None = None
         self._marks = 0  # of iterations, by the caller
 
     def wrap(
@@ -52,7 +53,7 @@ class SplitFunction:
 
     def finish(self) -> None:
         if self._split:
-            self._split.finish(marked=bool(self._marks))
+            self._split.finish()
 
     def stats(self) -> dict[str, Any]:
         return self._split.stats() if self._split else Counts().as_dict()
@@ -73,18 +74,28 @@ class SplitFunction:
             )
         out, exchange = self._out, self._group.exchange
         values = x.reshape(-1).view(np.float32).reshape(out.shape)
+        if isinstance(self._split, Calls):
+            results = np.array(self._split.answer(values, range(len(x)), self._exchanged))
+        else:
+            self._split.apply(
+                self._split.keys_of(x),
+                out,
+                lambda missed: exchange(missed.tolist(), values, self._compute, out),
+                inputs=values,
+            )
+            results = out.copy()
+        return results.reshape(-1).view(x.dtype).reshape(x.shape)
 
-        def make(_: np.ndarray, take: Take) -> None:
-            take(slice(None), values)
-
-        self._split.apply(
-            self._split.keys_of(x),
-            out,
-            lambda missed: exchange(missed.tolist(), values, self._compute, out),
-            stages=Stages(make, exchange, lambda p, whole: self._compute(p, whole, whole)),
-            inputs=values,
-        )
-        return out.reshape(-1).view(x.dtype).reshape(x.shape).copy()
+    def _exchanged(
+        self, locations: list[int], inputs: Iterable[np.ndarray]
+    ) -> Iterator[tuple[np.ndarray, float]]:
+        """Each result, with its share of the seconds."""
+        for location, x in zip(locations, inputs, strict=True):
+            self._out[location] = x
+        began = time.monotonic()
+        self._group.exchange(locations, self._out, self._compute, self._out)
+        seconds = (time.monotonic() - began) / len(locations)
+        return ((self._out[location], seconds) for location in locations)
 
     def _compute(self, location: int, values: np.ndarray, out: np.ndarray) -> None:
         assert self._function
@@ -97,14 +108,12 @@ class SplitFunction:
             )
         out.view(self._dtype).reshape(whole.shape)[...] = result
 
-    def _set_up(self, x: np.ndarray) -> SplitOperator:
+    def _set_up(self, x: np.ndarray) -> SplitOperator | Calls:
         group = self._group
         rows = self._rows_of_each(x)
         first, width = sum(rows[: group.rank]), int(np.prod(x.shape[2:])) * x.itemsize // 4
         self._shape, self._dtype = x.shape, x.dtype
         self._out = np.zeros((*x.shape[:2], width), np.float32)
-        # The first messages also open the connections, which must not pass for a slow link.
-        group.exchange(list(range(min(group.size, len(x)))), self._out, lambda *_: None, self._out)
         return self._make(len(x), rows=(first, first + x.shape[1]), shape=(sum(rows), width))
 
     def _rows_of_each(self, x: np.ndarray) -> list[int]:

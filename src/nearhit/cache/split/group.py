@@ -1,10 +1,13 @@
 """The nodes that share a split operator, and their collective sums."""
 
+from collections.abc import Callable
 from typing import Protocol
 
 import numpy as np
 
-from nearhit.cache.split.near_misses import Work
+from nearhit.errors import NearhitError
+
+Work = Callable[[int, np.ndarray, np.ndarray], None]
 
 
 class Group(Protocol):
@@ -35,7 +38,10 @@ class ExchangingGroup(Group, Protocol):
     def exchange(
         self, locations: list[int], source: np.ndarray, work: Work, target: np.ndarray
     ) -> None:
-        """See `Stages.exchange`."""
+        """Collective. Join all nodes' rows of each `source[location]` on one node, always the same.
+
+        Call `work(location, joined, result)` there, and deal its rows out to `target[location]`.
+        """
 
 
 class OneNode(Alone):
@@ -55,6 +61,12 @@ def sums(group: Group, *arrays: np.ndarray) -> list[np.ndarray]:
     return [part.reshape(array.shape) for part, array in zip(parts, arrays, strict=True)]
 
 
-def any_node(group: Group, *flags: np.ndarray) -> list[np.ndarray]:
-    """Collective. Where any node has set each of these flags."""
-    return [votes > 0 for votes in sums(group, *(each.astype(np.float32) for each in flags))]
+def least_of_all(group: Group, detail: float, name: str) -> float:
+    """Collective. Each node may have judged by its own rows, but all must decide alike."""
+    details = group.allreduce(detail * (np.arange(group.size) == group.rank))
+    if details.any() and not details.all():
+        raise NearhitError(
+            f"the operator {name!r} has `solver=` and `detail=` on some ranks, but not on "
+            f"rank {details.argmin()}. Declare it alike on all"
+        )
+    return float(details.min())

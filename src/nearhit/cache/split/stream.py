@@ -1,149 +1,110 @@
-"""How the nodes turn one call's decision into results.
-
-Each node plans and verifies by itself, then votes. A location hits only if all nodes vote for the
-same entries, so a lost piece, a late piece or different rounding on another CPU is just a miss.
-Where misses cross a slow link, they travel as differences: see `near_misses`.
-"""
+"""What one node keeps of one solve through a split operator: its rows of the latest results."""
 
 import time
-from collections.abc import Callable
-from concurrent.futures import Executor
-from dataclasses import dataclass, field
-from typing import NamedTuple
+from collections import deque
 
 import numpy as np
 
-from nearhit.cache.policy import descent, rounding
-from nearhit.cache.policy.reuse import Decision, ReusePolicy
-from nearhit.cache.policy.solver_path import SolverPath
-from nearhit.cache.policy.solver_watch import SolverWatch
-from nearhit.cache.split.group import Group, any_node, sums
-from nearhit.cache.split.near_misses import NearMisses, Stages, Work
-from nearhit.cache.split.repeats import Repeats
-from nearhit.cache.split.results import SplitResults
+from nearhit.cache.local.entry import DEADLINE, Entry, StoreUsage
+from nearhit.cache.native._vectors import gram
+from nearhit.cache.policy import energy
+from nearhit.cache.policy.gates import Fit, fit_blend
+from nearhit.cache.policy.watch import Track
+from nearhit.cache.store import EntryStore
 
-# Codes take tiny differences for zero, and single precision must hold the squares of differences.
-_SMALLEST, _LARGEST = 1e-12, 1e17
+_LEAST_CHARGE = 1 << 16  # bytes for a copy of an answer
 
 
-class Outcome(NamedTuple):
-    """What one call did."""
+class Place:
+    """One location. All nodes have the same slots, although a node may have lost an entry."""
 
-    hit: np.ndarray
-    measured: np.ndarray  # the misses whose stored results could be compared with the new ones
-    squares: np.ndarray  # `compare_results` of those
-    computing: float  # seconds
+    def __init__(self, store: EntryStore, scope: bytes, depth: int) -> None:
+        self.track = Track()
+        self.digest = b""  # of this node's rows of the last input, where only identical ones hit
+        self._store, self._scope, self._depth = store, scope, depth
+        self._usage = StoreUsage(publish=False)
+        self._slots: deque[tuple[np.ndarray, Entry | None]] = deque()  # the latest first
+        self.among = np.full((depth, depth), np.nan)
+        """For `energy`: this node's share of the slots' inputs times their results."""
+
+    def products(self, key: np.ndarray) -> list[list[float]]:
+        """This node's share of the inner products of a key and the stored ones."""
+        unused = [0 * key] * (self._depth - len(self._slots))
+        return gram([key, *[stored for stored, _ in self._slots], *unused])
+
+    def across(self, x: np.ndarray | None) -> np.ndarray:
+        """This node's share of an input times each slot's result. NaN where that is not known."""
+        products = np.full(self._depth, np.nan)
+        for slot, (_, entry) in enumerate(self._slots if x is not None else ()):
+            if entry and x is not None and (pinned := self._store.pin(entry)) is not None:
+                products[slot] = energy.product(x, pinned.view(x.dtype))
+        return products
+
+    def fit(self, products: np.ndarray, radius: float) -> Fit | None:
+        """The blend of the latest results whose keys are within the radius, if there are any."""
+        squares = products[0, 0] - 2 * products[0, 1:] + products.diagonal()[1:]
+        count = int(np.cumprod(np.abs(squares[: len(self._slots)]) ** 0.5 <= radius).sum())
+        return fit_blend(products[: count + 1, : count + 1].tolist()) if count else None
+
+    def read(self, fit: Fit, out: np.ndarray) -> bool:
+        """Whether `out` holds the verified blend, in time."""
+        entries = [entry for _, entry in self._slots][: len(fit.weights)]
+        held = [entry for entry in entries if entry and entry.stored]
+        deadline = time.monotonic() + DEADLINE
+        return len(held) == len(entries) and (
+            not out.size or self._store.blend(held, fit.weights, out, deadline, self._usage)
+        )
+
+    def keep(
+        self, key: np.ndarray, x: np.ndarray | None, result: np.ndarray, across: np.ndarray
+    ) -> None:
+        self.release(self._depth - 1)
+        entry = self._store.put(self._scope, key, np.ascontiguousarray(result), usage=self._usage)
+        self._slots.appendleft((key.copy(), entry))
+        self.among[1:, 1:] = self.among[:-1, :-1]
+        self.among[0] = self.among[:, 0] = (
+            np.nan if x is None else energy.product(x, result),
+            *across[:-1],
+        )
+
+    def release(self, kept: int = 0) -> None:
+        while len(self._slots) > kept:
+            if entry := self._slots.pop()[1]:
+                self._store.supersede(entry)
 
 
-@dataclass
 class Stream:
     """One of the solves that run in lockstep."""
 
-    group: Group
-    policy: ReusePolicy
-    path: SolverPath
-    results: SplitResults
-    watch: SolverWatch | None
-    repeats: Repeats
-    digests: np.ndarray  # of this node's rows of the stored inputs, where only identical ones hit
-    hits: list[np.ndarray] = field(default_factory=list)
-    contrast: float = 0.0  # the share of the usual rounding that its last inputs bear
-    near: NearMisses | None = None
-    modes: tuple[object, ...] | None = None  # PyTorch's, under which the results were made
-    bits: list[int] = field(default_factory=list)  # of the inputs of each call's near misses
+    def __init__(self, store: EntryStore, places: list[Place]) -> None:
+        self.places, self._store = places, store
+        self.calls = 0
+        self.modes: tuple[object, ...] | None = None  # PyTorch's, under which results were made
+        self.answers: dict[bytes, np.ndarray | None] = {}
+        """For each call of this iteration a copy of its answer, or None if that was exact."""
+        self._charged = 0
 
-    def by_computing(
-        self,
-        decision: Decision,
-        keys: np.ndarray,
-        out: np.ndarray,
-        compute: Callable[[np.ndarray], None],
-        pool: Executor | None,
-    ) -> Outcome:
-        fit, wanted = decision.fit, np.flatnonzero(decision.reuse)
-        verified = np.zeros(len(out), bool)
-        verified[wanted] = self.results.fetch(wanted, fit, out, pool)
-        votes = self.group.allreduce(np.column_stack([verified, fit.used]).astype(np.float32))
-        hit = (votes[:, 0] > 0) & (votes % self.group.size == 0).all(1)
-        missed, began = np.flatnonzero(~hit), time.perf_counter()
-        if len(missed):
-            compute(missed)
-        computing = time.perf_counter() - began
-        return Outcome(hit, missed, self.results.keep(missed, keys, fit, out, pool), computing)
+    @property
+    def has_approximated(self) -> bool:
+        return self._charged > 0
 
-    def by_differences(
-        self,
-        near: NearMisses,
-        decision: Decision,
-        keys: np.ndarray,
-        out: np.ndarray,
-        stages: Stages,
-        pool: Executor | None,
-    ) -> Outcome:
-        """The nodes vote on what to send, and afterwards on whether all they used was sound.
+    def has_room_for(self, out: np.ndarray) -> bool:
+        """For a copy. The first of an iteration is free."""
+        return not self._charged or self._store.room_for_records >= max(out.nbytes, _LEAST_CHARGE)
 
-        Hits are verified ahead of need, while the misses travel.
-        """
-        fit, reuse = decision.fit, decision.reuse
-        # Without an entry, the difference is from zero.
-        distance = np.where(np.isfinite(fit.distance), fit.distance, fit.norm) * ~reuse
-        allowed, ordinary = decision.allowed_rounding, rounding.is_ordinary(1.0, self.contrast)
-        if self.watch and decision.pooled:
-            most = descent.most_rounding(self.path, near.values, decision.iteration)
-            allowed = np.fmin(allowed, most)
-        width = rounding.bits_for(distance, allowed, decision.pooled, stages.damped, ordinary)
-        shrunk = rounding.has_shrunk(fit.norm, near.largest, decision.pooled)
-        shrunk |= near.too_extreme | (fit.norm < _SMALLEST)
-        missing, shrunk, widths = any_node(
-            self.group, ~reuse, shrunk, np.equal(rounding.WIDTHS, width)
-        )
-        bits = rounding.WIDTHS[np.flatnonzero(widths)[-1]]
-        if self.watch:
-            shrunk |= self.watch.due_whole(missing, decision)
-        whole = missing & (shrunk | (bits == rounding.WHOLE))
-        unverified, late = ~missing, self.results.late
+    def remember(self, name: bytes, out: np.ndarray | None) -> None:
+        self.answers[name] = None if out is None else out.copy()
+        if out is not None:
+            size = max(out.nbytes, _LEAST_CHARGE) if self._charged else 1
+            self._charged += size
+            self._store.charge(size)
 
-        def verify() -> None:
-            places = np.flatnonzero(unverified)
-            unverified[places] = ~self.results.fetch(places, fit, out, pool)
+    def next_iteration(self) -> None:
+        self.answers.clear()
+        self._store.charge(-self._charged)
+        self._charged = 0
 
-        def exchange(places: list[int], source: np.ndarray, work: Work, into: np.ndarray) -> None:
-            ahead = pool.submit(verify) if pool else None
-            stages.exchange(places, source, work, into)
-            if ahead:
-                ahead.result()
-                self.results.late = late  # nothing was waiting for those
-
-        began = time.perf_counter()
-        sent, squares = np.flatnonzero(missing & ~whole), np.zeros((3, 0))
-        damaged = np.zeros(len(out), bool)
-        if len(sent):
-            damaged, squares = near.send(sent, bits, out, stages._replace(exchange=exchange), pool)
-        computing = time.perf_counter() - began
-        verify()
-        whole |= self._unsound(near, sent, squares, damaged | unverified)
-        missing |= whole
-        sent, squares = sent[~whole[sent]], squares[:, ~whole[sent]]
-        began = time.perf_counter()
-        if whole.any():
-            places = np.flatnonzero(whole)
-            _, sizes = near.send(places, rounding.WHOLE, out, stages, pool, fresh=True)
-            if near.too_extreme[places].any():  # it may be back in range
-                self._unsound(near, places, sizes, damaged)
-        computing += time.perf_counter() - began
-        near.largest = np.where(whole, fit.norm, np.maximum(near.largest, fit.norm))
-        self.results.keys[missing, 0] = keys[missing]
-        self.bits.append(bits)
-        if self.watch and decision.pooled and len(sent):
-            self.path.has_reused = True  # coarse rounding can upset a solver as a hit can
-        return Outcome(~missing, sent, squares, computing)
-
-    def _unsound(
-        self, near: NearMisses, sent: np.ndarray, squares: np.ndarray, damaged: np.ndarray
-    ) -> np.ndarray:
-        """Collective. Where any node found damage, or a result is beyond the range of codes."""
-        sizes, damaged = sums(self.group, squares[2], damaged.astype(float))
-        near.too_extreme[sent] = ~((sizes > _SMALLEST**2) & (sizes < _LARGEST**2))
-        unsound: np.ndarray = damaged > 0
-        unsound[sent] |= near.too_extreme[sent]
-        return unsound
+    def interrupt(self) -> None:
+        for place in self.places:
+            place.track.interrupt()
+            place.release()

@@ -172,10 +172,6 @@ class Arguments:
         shared = any(np.may_share_memory(y, x) for y in arrays for x in self.request.arrays)
         return shared and input_changed()
 
-    def overwrites_input(self) -> bool:
-        outs = [] if self.out is None else self._outs()
-        return any(np.may_share_memory(y, x) for y in outs for x in self.request.arrays)
-
     def endangered(self) -> list[tuple[Any, np.ndarray]]:
         """The parts of `out` that the function may also read, each with a copy as it is now."""
         if self.out is None:

@@ -10,7 +10,8 @@ import numpy as np
 from nearhit.cache import values
 from nearhit.cache.entering import entered, timed
 from nearhit.cache.identity import OWN_NAMES, has_numpy_part, name_of
-from nearhit.cache.operator_entries import Declaration, is_past
+from nearhit.cache.operator_entries import is_past
+from nearhit.cache.policy.declaration import Declaration
 from nearhit.cache.solve.driver import Driver, Hit
 from nearhit.cache.solve.inputs import RawInput
 from nearhit.cache.solve.judge import Miss
@@ -106,8 +107,6 @@ class Wrapper:
         return result if hit.was_given else computed
 
     def _compute(self, call: Arguments, miss: Miss | None) -> Any:
-        if miss and self._driver.keeper.needs_input(miss.place) and call.overwrites_input():
-            miss.x.request.copy_arrays()
         began = time.perf_counter()
         returned = call.compute()
         seconds = time.perf_counter() - began

@@ -207,8 +207,6 @@ class Quota(Message):
     size: int
     estates: list[tuple[Holder, int]] = []
     """The arenas that the job's departed clients left here, and how much of each is kept."""
-    assured: int = 0
-    """What `size` would be if every client needed all that it wants."""
     served: bool = True
     """False if the node can't open the client's arena, as from another machine."""
     life: int = 0

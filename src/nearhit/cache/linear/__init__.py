@@ -1,0 +1,1 @@
+"""`Cache.linear`: a linear operator whose results are reused by plan."""

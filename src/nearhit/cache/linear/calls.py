@@ -1,0 +1,359 @@
+"""Answers the calls of a linear operator: by a stored result, or by a miss that aims ahead."""
+
+import math
+import threading
+import time
+from collections.abc import Callable, Iterable, Iterator, Sequence
+from dataclasses import dataclass
+from typing import Any
+
+import numpy as np
+
+from nearhit.cache.identity import modes_identity, name_of
+from nearhit.cache.keys.key import as_floats, is_in_range
+from nearhit.cache.keys.path import differences
+from nearhit.cache.linear.handover import Handover
+from nearhit.cache.linear.places import Place, Places
+from nearhit.cache.local.entry import Entry
+from nearhit.cache.local.metadata import Metadata
+from nearhit.cache.native import _vectors
+from nearhit.cache.operator_entries import OperatorEntries, deadline_for
+from nearhit.cache.turns.lives import Course, Lives, Seen
+from nearhit.cache.turns.reaction import LAGS, Reaction
+
+Compute = Callable[[list[Any], Iterable[np.ndarray]], Iterator[tuple[np.ndarray, float]]]
+"""Takes locations and their inputs, and gives each one's result and the seconds that it took."""
+Total = Callable[[np.ndarray], np.ndarray]
+"""The sum over the nodes that hold rows of the inputs."""
+
+_ORDERS = 3  # differences of a path
+_FAR = 4.0  # times a limit: a location that will need many calls to come under it
+_OPENING = 8  # calls in which any solver's steps are long
+_SHARPNESS = 16  # a sum of such powers over the nodes is close to its largest term
+_ADAPTING = 0.1
+_UNSEEN = Seen(*[math.inf] * 5)
+
+
+@dataclass(slots=True)
+class _Call:
+    """One location's part in a call."""
+
+    x: np.ndarray
+    location: Any
+    place: Place
+    is_followed: bool = False
+    y: np.ndarray | None = None
+    before: np.ndarray | None = None
+    source: Entry | None = None  # of `y`, if it was read
+    replaced: Entry | None = None
+    lead: float = 0.0
+    elapsed: float = 0.0  # calls from the last result's input to this one's
+    seen: Seen = _UNSEEN
+    spent: float = 0.0
+
+
+class Calls:
+    """One operator's calls. Threads may make those of different locations at once."""
+
+    def __init__(
+        self, entries: OperatorEntries, lives: Lives, total: Total | None = None, nodes: int = 0
+    ) -> None:
+        """With a `total`, each input is this node's rows, and all `nodes` make the same calls."""
+        self._entries, self._lives, self._total = entries, lives, total
+        self._context, self._store, self._usage = (
+            entries.context,
+            entries.context.store,
+            entries.usage,
+        )
+        self._usage.publish = False  # the notes say where entries are
+        self._places = Places(self._context, nodes)
+        self._handover = Handover(entries, self._places.release)
+        self._reaction = Reaction(lives)
+        self._first = self._now = (self._context.iterations or range(0)).start
+        self._has_calls = False  # since `_now` began
+        self._unmarked = 0  # times that it has advanced since the last mark
+        self._zero = np.zeros(self._context.sketch.size, np.float32)
+        self._lock = threading.Lock()
+
+    def answer(
+        self, xs: Sequence[np.ndarray] | np.ndarray, locations: Sequence[Any], compute: Compute
+    ) -> list[np.ndarray]:
+        with self._lock:
+            calls, arrived = self._admit(xs, locations)
+        now, followed = self._now, [call for call in calls if call.is_followed]
+        scale = self._look_up(followed, arrived, now) if followed else 0.0
+        missed = [call for call in calls if call.y is None]
+        inputs = (self._input(call, now, scale) for call in missed)
+        results = compute([call.location for call in missed], inputs) if missed else ()
+        rows = [self._keep(call, *result) for call, result in zip(missed, results, strict=True)]
+        if self._total or followed:
+            self._conclude(followed, missed, rows, now, scale)
+        else:
+            for call, row in zip(missed, rows, strict=True):
+                self._learn(call, row)
+        return [call.y for call in calls if call.y is not None]
+
+    def next_iteration(self) -> None:
+        with self._lock:
+            if self._has_calls or not self._unmarked:
+                self._advance()
+            self._unmarked = 0
+
+    def finish(self) -> None:
+        self._reaction.finish(self._entries.declared.name)
+
+    def stats(self) -> dict[str, Any]:
+        counts = self._entries.counts
+        return counts.as_dict() | self._places.report(counts)
+
+    def _admit(
+        self, xs: Sequence[np.ndarray] | np.ndarray, locations: Sequence[Any]
+    ) -> tuple[list[_Call], list[_Call]]:
+        """The calls, and those of them whose chunks may have come from another client."""
+        places, names = self._places, list(map(name_of, locations))
+        known = [places.known.get(name) for name in names]
+        if any(place and place.called == self._now for place in known):
+            self._advance()
+            self._unmarked += 1
+        now, calls, arrived = self._now, [], []
+        self._has_calls = True
+        for x, location, name in zip(xs, locations, names, strict=True):
+            place = places.at(name)
+            if place is None or place.called == now:  # a batch may hold a location twice
+                calls.append(_Call(x, location, Place(Course(0))))
+                continue
+            calls.append(call := _Call(x, location, place))
+            if is_new := place.called != now - 1:
+                self._lives.count_locations(
+                    max(len(places.known), name + 1 if type(name) is int else 0)
+                )
+                if now > self._first and not self._total:
+                    self._handover.notice_move(now)
+            has_moved = is_new and self._handover.is_active(now)
+            place.called, call.is_followed = now, places.follows(place, now, has_moved)
+            if call.is_followed:
+                scope = self._entries.scope(x, name, False, *modes_identity())
+                if place.path and (
+                    scope != place.scope or not (has_moved or place.followed == now - 1)
+                ):
+                    places.release(place)
+                place.scope = scope
+                arrived += [call] * has_moved
+            elif place.path:
+                places.release(place)
+        return calls, arrived
+
+    def _advance(self) -> None:
+        now, known = self._now, self._places.known.values()
+        if not self._total and any(place.called == now - 1 for place in known):
+            self._handover.notice_move(now)
+        if noted := [place for place in self._places.end_call(now) if place.note is not None]:
+            self._handover.leave(noted, now, self._usage.recompute)
+        self._reaction.end_call()
+        self._now, self._has_calls = now + 1, False
+
+    def _look_up(self, calls: list[_Call], arrived: list[_Call], now: int) -> float:
+        """Give the hits their results, and plan the misses. Returns the inputs' typical norm."""
+        waited, lives = 0.0, self._lives
+        if arrived:
+            began = time.monotonic()
+            self._handover.take([call.place for call in arrived], now, self._usage.recompute)
+            waited = time.monotonic() - began
+            for call in arrived:
+                call.spent = waited / len(arrived)
+        rows = self._summed([self._look(call, now, waited * bool(call.spent)) for call in calls])
+        scale = math.sqrt(sum([row[0] for row in rows]) / len(rows))
+        scale = scale if is_in_range(scale) else math.nan
+        for call, row in zip(calls, rows, strict=True):
+            place = call.place
+            (norm, step, bend, distance), (speed, lacks_result) = map(math.sqrt, row[:4]), row[4:6]
+            speed = lives.detail * speed ** (1 / _SHARPNESS)
+            course, call.seen = place.course, (seen := Seen(norm, step, bend, distance, speed))
+            if (lag := now - 1 - place.jumped_at) == 0 or (lag < LAGS and place.hit_at == now - 1):
+                self._reaction.add(lag, *row[6:])
+            if lives.hits(course, now, seen, scale) and not lacks_result:
+                place.hit_at = now
+                self._keep_input(call, now, scale)
+                continue
+            call.replaced, place.result, call.y, call.source = place.result, None, None, None
+            middle = course.middle
+            place.jumped_at = now if place.hit_at == now - 1 else place.jumped_at
+            call.lead = lives.plan(course, now, seen, scale)
+            call.elapsed = course.middle - middle
+        return scale
+
+    def _look(self, call: _Call, now: int, waited: float) -> list[float]:
+        """Key an input, and read what its plan needs. Returns what is to be summed."""
+        place = call.place
+        began, zero, speed = time.monotonic(), self._zero, math.inf
+        key, norm = self._context.sketch.of(call.x)
+        if not norm < math.inf:
+            key = zero
+        orders, result = differences(key, place.path, _ORDERS), place.result
+        place.path, place.followed = orders[:_ORDERS], now
+        deadline = deadline_for(began - waited)
+        if result and now < place.course.due:
+            call.y, call.source = self._read(result, deadline), result
+            if call.y is not None and not self._store.owns(result):
+                place.result = self._store.own_copy(result)
+        elif place.before and (last := self._read(place.before, deadline, False)) is not None:
+            call.before, speed = last, _vectors.peak(as_floats(call.x), as_floats(last))
+        step, bend, third = [*orders[1:], zero, zero, zero][:_ORDERS]
+        jump = zero if place.jump is None else place.jump
+        gram = _vectors.gram([step, bend, key - result.key if result else zero, third, jump])
+        call.spent += time.monotonic() - began
+        return [
+            norm * norm,
+            gram[0][0] if len(orders) > 1 else math.inf,
+            gram[1][1] if len(orders) > _ORDERS else math.nan,
+            gram[2][2] if result else math.inf,
+            _as_term(speed / self._lives.detail),
+            call.y is None,
+            *gram[3][3:],
+            gram[4][4],
+        ]
+
+    def _read(self, entry: Entry, deadline: float, counts: bool = True) -> np.ndarray | None:
+        """An entry's payload, unless fetching it would take longer than computing."""
+        store = self._store
+        if not (
+            entry.stored if store.owns(entry) else store.can_fetch(entry, deadline, self._usage)
+        ):
+            return None
+        self._usage.adopts = counts
+        payload = self._entries.read(entry, deadline, copy=False)
+        if payload is not None and not counts:
+            store.withdraw([entry])
+        return payload
+
+    def _input(self, call: _Call, now: int, scale: float) -> np.ndarray:
+        """What a miss transforms."""
+        if not call.is_followed:
+            return call.x
+        self._keep_input(call, now, scale)
+        if not call.lead:
+            return call.x
+        assert call.before is not None
+        began, aimed = time.monotonic(), np.empty(call.x.shape, call.x.dtype)
+        _vectors.aim(as_floats(aimed), as_floats(call.x), call.before, call.lead)
+        call.before = None
+        call.spent += time.monotonic() - began
+        return aimed
+
+    def _keep_input(self, call: _Call, now: int, scale: float) -> None:
+        """Store the input, if the next call is a miss that may aim ahead."""
+        place = call.place
+        began, course, x = time.monotonic(), place.course, call.x
+        if place.before:
+            self._store.supersede(place.before)
+            place.before = None
+        if course.due == now + 1 and self._lives.load(course, now, call.seen, scale, 2) < _FAR:
+            described = Metadata(x.dtype.str, x.shape)
+            place.before = self._entries.put(place.scope, place.path[0], x, described)
+        call.spent += time.monotonic() - began
+
+    def _keep(self, call: _Call, y: np.ndarray, seconds: float) -> list[float]:
+        """Store a result, and compare it with the last. Returns what is to be summed."""
+        call.y, place = y, call.place
+        if not call.is_followed:
+            return [seconds, call.x.nbytes]
+        began, peak, old = time.monotonic(), math.inf, call.replaced
+        result_key, size = self._context.sketch.of(y)
+        key = place.path[0] + np.float32(call.lead) * place.path[1] if call.lead else place.path[0]
+        moved = change = 0.0
+        if old and place.result_key is not None and size < math.inf:
+            place.jump = jump = result_key - place.result_key
+            (moved, _), (_, change) = _vectors.gram([key - old.key, jump])
+            if (last := self._last_result(old)) is not None:
+                peak = _vectors.peak(as_floats(y), as_floats(last))
+            del last
+        else:  # a linear function gives zero for zero
+            place.jump, moved, change = None, _vectors.gram([key])[0][0], size * size
+        if old:
+            self._store.supersede(old)
+        place.result_key = None
+        if size < math.inf:
+            place.result_key = result_key
+            place.result = self._entries.put(place.scope, key, y, Metadata(y.dtype.str, y.shape))
+        call.spent += time.monotonic() - began
+        return [seconds, call.x.nbytes, moved, change, _as_term(peak / self._lives.detail)]
+
+    def _last_result(self, entry: Entry) -> np.ndarray | None:
+        """For comparison only. Damage to this client's own could only shorten a life."""
+        if self._store.owns(entry) and (pinned := self._entries.in_place(entry)) is not None:
+            return pinned
+        return self._read(entry, deadline_for(time.monotonic()), counts=False)
+
+    def _conclude(
+        self,
+        calls: list[_Call],
+        missed: list[_Call],
+        rows: list[list[float]],
+        now: int,
+        scale: float,
+    ) -> None:
+        """Learn from the misses, pass the plans on, and count what the `calls` have cost."""
+        spent = [call.spent for call in calls]
+        if self._total:
+            rows, spent = self._summed_over_nodes(rows, spent)
+        for call, row in zip(missed, rows, strict=True):
+            self._learn(call, row)
+        began, places = time.monotonic(), [call.place for call in calls]
+        if self._handover.is_active(now):
+            self._handover.leave(places, now, self._usage.recompute)
+        leaving = 0.0 if self._total else (time.monotonic() - began) / len(calls)
+        hits, counts = [[call.source] for call in calls if call.source], self._entries.counts
+        with self._lock:
+            for call, place, seconds in zip(calls, places, spent, strict=True):
+                seen = call.seen
+                is_hit = call.source is not None
+                is_hopeless = not is_hit and self._is_hopeless(place, now, seen, scale)
+                self._places.count(place, now, seconds + leaving, is_hit, is_hopeless)
+                counts.near += seen.distance <= self._lives.radius(scale)
+            counts.lookups += len(calls)
+            self._entries.count_hits(hits)
+
+    def _learn(self, call: _Call, row: list[float]) -> None:
+        seconds, size, *measured = row
+        place, usage = call.place, self._usage
+        place.seconds, place.size = min(seconds, 2 * place.seconds or seconds), size
+        usage.recompute += _ADAPTING * (seconds - usage.recompute) if usage.recompute else seconds
+        if measured:
+            moved, change, peak = measured
+            peak = self._lives.detail * peak ** (1 / _SHARPNESS)
+            place.course.learn(call.elapsed, math.sqrt(moved), math.sqrt(change), peak)
+        else:
+            self._entries.counts.bypassed += 1
+            self._places.count_bypassed(seconds)
+
+    def _is_hopeless(self, place: Place, now: int, seen: Seen, scale: float) -> bool:
+        """Whether the location is far from any hit, as far as its last calls show."""
+        course, lives = place.course, self._lives
+        if now < self._first + _OPENING:
+            return seen.norm < seen.step < math.inf or lives.is_stiff(course)
+        is_known = math.isfinite(seen.step + course.peak)
+        return is_known and (
+            lives.is_stiff(course) or lives.load(course, now, seen, scale, 2) > _FAR
+        )
+
+    def _summed(self, rows: list[list[float]]) -> list[list[float]]:
+        return self._total(np.array(rows, float)).tolist() if self._total else rows
+
+    def _summed_over_nodes(
+        self, rows: list[list[float]], spent: list[float]
+    ) -> tuple[list[list[float]], list[float]]:
+        """The rows of `_keep`, and the seconds spent. Seconds and sizes become means."""
+        assert self._total
+        table = np.zeros((len(rows), 5))
+        for line, row in zip(table, rows, strict=True):
+            line[: len(row)] = row
+        total = self._total(np.concatenate([table.ravel(), spent, [1.0]]))
+        table, nodes = total[: table.size].reshape(table.shape), total[-1]
+        table[:, :2] /= nodes
+        summed = [line[: len(row)] for line, row in zip(table.tolist(), rows, strict=True)]
+        return summed, (total[table.size : -1] / nodes).tolist()
+
+
+def _as_term(peak: float) -> float:
+    """For a sum over the nodes that stands for the largest of their peaks."""
+    return max(peak, 1e-18) ** _SHARPNESS if peak < 1e18 else math.inf

@@ -1,0 +1,150 @@
+"""What a client keeps of each location of a linear operator, and which of them it follows."""
+
+import math
+from collections.abc import Hashable
+from dataclasses import dataclass, field
+from typing import Any
+
+import numpy as np
+
+from nearhit.cache.context import Context
+from nearhit.cache.local.entry import Entry
+from nearhit.cache.policy.budget import SHORT_SOLVE, TRIAL, LossBudget, ProbeSchedule
+from nearhit.cache.policy.counts import Counts
+from nearhit.cache.turns.lives import LONGEST, Course
+
+_PLACE = 24 << 10  # bytes of keys and records that one takes
+_GRACE = 0.02  # seconds: a loss too small to step aside for
+_LOSS_SHARE = 0.015  # of the compute time, that trials may lose
+_FIRST_COST = 1e-4  # seconds for a call on trial, until they are measured
+_FIRST_RATE = 1e9  # and its bytes a second
+_ADAPTING = 0.1
+_NEVER = 1 << 30  # calls
+
+
+@dataclass(slots=True, eq=False)
+class Place:
+    """One location. Its keys and entries are of this node's rows, if the inputs are split."""
+
+    course: Course
+    called: int = -_NEVER
+    """The last call that this client had it in."""
+    followed: int = -_NEVER
+    """The call that `path` is of."""
+    scope: bytes = b""
+    path: list[np.ndarray] = field(default_factory=list)
+    """The key of the input, and its differences in time."""
+    result: Entry | None = None
+    result_key: np.ndarray | None = None
+    before: Entry | None = None
+    """The input of the last call before a miss, from which that miss aims."""
+    jump: np.ndarray | None = None
+    """The key of the result's last change."""
+    jumped_at: int = -_NEVER
+    """The call in which that ended a life."""
+    hit_at: int = -_NEVER
+    note: int | None = None
+    schedule: ProbeSchedule = field(default_factory=ProbeSchedule)
+    seconds: float = 0.0  # of its function
+    size: float = 0.0  # bytes
+    is_charged: bool = False
+
+
+class Places:
+    """A location is followed while that pays, and otherwise in trials that a budget limits.
+
+    The nodes of a group tell it the same seconds, so they decide alike.
+    """
+
+    def __init__(self, context: Context, nodes: int) -> None:
+        """`nodes` hold rows of each input, or none if each client has whole chunks."""
+        self.known: dict[Hashable, Place] = {}
+        self._context, self._store, self._nodes = context, context.store, nodes
+        rounds = max(len(context.iterations or ()), SHORT_SOLVE)
+        self._budget = LossBudget(rounds, _GRACE, _LOSS_SHARE)
+        self._slowness = 1.0  # the cost of a miss, over what was first expected
+        self._promised = 0.0  # seconds, to the trials that this call begins
+        self._first_turn: int | None = None
+        self._turns = 0
+        self._followed = self._bypassed = 0  # in this call of the solver's
+        self._is_aside = False
+
+    def at(self, name: Hashable) -> Place | None:
+        """None if the location is new, and the client's memory has no room for it.
+
+        Turns are dealt in the order of first calls, from the first location's number on. So each
+        client's misses are spread evenly, whether it has a run of locations or every n-th.
+        A split operator's are dealt as if its nodes had every n-th.
+        """
+        if (place := self.known.get(name)) is None:
+            is_charged = not (self._nodes or self._context.uncharged_locations.acquire(False))
+            if is_charged:
+                if self._store.room_for_records < _PLACE:
+                    return None
+                self._store.charge(_PLACE)
+            if self._first_turn is None:
+                self._first_turn = name if type(name) is int else 0
+            course = Course(self._first_turn + sum(divmod(self._turns, self._nodes or 1)))
+            place = self.known[name] = Place(course, is_charged=is_charged)
+            self._turns += 1
+        return place
+
+    def follows(self, place: Place, now: int, may_have_moved: bool) -> bool:
+        """Whether the location's call `now` is to use the cache."""
+        schedule, balance = place.schedule, self._budget.balance
+        if not self._context.cost_rule or schedule.paying or now < place.course.due:
+            follows = True
+        elif now < schedule.resume:
+            follows = False
+        elif place.followed == now - 1 or may_have_moved:
+            follows = balance > -self._budget.advance / 2
+        else:  # a first call shows what the function takes, and may also make its plans
+            cost = TRIAL * self._slowness * _expected_cost(place)
+            follows = cost < (TRIAL * LONGEST) * place.seconds and balance > self._promised
+            self._promised += follows * cost
+        self._followed += follows
+        self._bypassed += not follows
+        return follows
+
+    def count_bypassed(self, seconds: float) -> None:
+        self._budget.record(seconds)
+
+    def count(self, place: Place, now: int, spent: float, is_hit: bool, is_hopeless: bool) -> None:
+        """Count a call that was followed, for which the cache has `spent` seconds."""
+        saved = place.seconds * is_hit
+        self._budget.record(place.seconds, spent, saved)
+        place.schedule.record(now, place.seconds, saved - spent, is_hopeless)
+        if not is_hit:
+            slowness = min(spent / _expected_cost(place), 2 * self._slowness)
+            self._slowness += _ADAPTING * (slowness - self._slowness)
+
+    def end_call(self, now: int) -> list[Place]:
+        """After the solver's call `now`. Forgets and returns the locations that have left."""
+        self._budget.next_round()
+        self._is_aside = self._bypassed > self._followed
+        self._promised, self._followed, self._bypassed = 0.0, 0, 0
+        left = [name for name, place in self.known.items() if place.called < now - LONGEST]
+        places = [self.known.pop(name) for name in left]
+        for place in places:
+            self.release(place)
+            if place.is_charged:
+                self._store.charge(-_PLACE)
+            elif not self._nodes:
+                self._context.uncharged_locations.release()
+        return places
+
+    def release(self, place: Place) -> None:
+        """Free the location's entries, and forget its path."""
+        for entry in filter(None, (place.result, place.before)):
+            self._store.supersede(entry)
+        place.result = place.before = place.result_key = None
+        place.path, place.jump = [], None
+        place.course.due, place.course.life = 0, 1
+        place.course.change = place.course.peak = math.inf
+
+    def report(self, counts: Counts) -> dict[str, Any]:
+        return self._budget.report(counts, self._is_aside)
+
+
+def _expected_cost(place: Place) -> float:
+    return _FIRST_COST + place.size / _FIRST_RATE

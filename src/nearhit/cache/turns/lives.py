@@ -1,0 +1,178 @@
+"""Plans the lives of results, for a solver that has declared its step.
+
+A result's *life* is the number of calls that it serves. A miss transforms the input that is
+expected in the middle of that life, so the life's errors cancel, and a hit needs no arithmetic.
+Neighbours take turns to miss. Four limits shorten a life:
+
+- **Stability.** A held result is a delay in the solver's loop, whose gain is the step times the
+  operator's gain at that location.
+- **The detail.** What a life leaves uncancelled follows the largest change of any one value of the
+  result, times the step. That is measured at every miss.
+- **The drift.** The same for the norm of that change.
+- **Speed.** A value that meets a bound a little late ends up a share of its own step away.
+
+Keys guard the plan: they enforce the tolerance, shorten the lives on a path that rings, and end one
+whose path breaks.
+`journal/decisions/own-solver/planned-lives.md` has the measurements.
+"""
+
+import math
+from typing import NamedTuple
+
+import msgspec
+
+from nearhit.cache.keys.key import accepted_distance
+
+LONGEST = 4
+_MOST_LOAD = 1.0  # gain × step × life
+_MOST_LOAD_WITH_MOMENTUM = 2.7  # gain × step × life × (life + 2)
+_DIVERGING = 2.0  # the weight of that limit, where a false declaration has broken it
+_SHARE_OF_DETAIL = 0.12
+_SHARE_OF_DETAIL_WITH_MOMENTUM = 0.007
+_UNPROVEN = 3.0  # times that, for a solver that has yet to show that it has no momentum
+_FULL_SHARE_UNTIL = 40  # the call after which it falls, with momentum
+_FASTEST = 10.0  # details in a step
+_FASTEST_WITH_MOMENTUM = 1.0
+_ALONE = 9  # added to the spread, since few locations have no neighbours to offset their errors
+_DRIFT = 0.1  # of the inputs' norm: what stands for the detail in the limit on norms
+_RINGING = 0.6  # of a step: a bend at which no life begins
+_BREAK = 1.5  # the same to end one, which leaves its errors uncancelled
+_SETTLED = 12  # calls, after which ringing shortens a location's lives for good
+
+
+class Seen(NamedTuple):
+    """The norms that one input's key shows. Infinite or NaN where they are not known."""
+
+    norm: float
+    step: float
+    bend: float  # the change of the step
+    distance: float  # from the input of the stored result
+    speed: float  # the largest value of the step, at a miss that can aim
+
+
+class Course(msgspec.Struct, array_like=True):
+    """One location's plan, and what it rests on. It follows its chunk to another client."""
+
+    turn: int
+    due: int = 0
+    """The first call that the stored result does not serve."""
+    middle: float = 0.0
+    """The time, in calls, of the input that the stored result is for."""
+    pace: float = 0.0
+    """The norm of the step at that miss."""
+    life: int = 1
+    longest: int = LONGEST
+    cut_at: int = 0
+    gain: float = 0.0
+    """The most that the operator has amplified an input, or a change of one."""
+    change: float = math.inf
+    """The norm of the result's change in one call."""
+    peak: float = math.inf
+    """The largest value of that change."""
+
+    def learn(self, elapsed: float, moved: float, change: float, peak: float) -> None:
+        """A new result differs from the last by these, and its input has `moved` by that norm."""
+        is_known = elapsed > 0 and math.isfinite(change + peak)
+        self.change, self.peak = (change / elapsed, peak / elapsed) if is_known else (math.inf,) * 2
+        if moved > 0 and change > self.gain * moved:
+            self.gain = change / moved
+
+
+class Lives:
+    """The rule, for one operator in one solve."""
+
+    def __init__(
+        self, step: float, momentum: bool, detail: float, tolerance: float, spread: float | None
+    ) -> None:
+        self.step, self.momentum, self.detail = step, momentum, detail
+        self.is_proven = False
+        """Whether the solver has reacted to its hits as one without momentum does."""
+        self._tolerance = tolerance
+        self._highest = [0.0, 0.0]  # loads under a step of 1, without momentum and with it
+        self._is_spread_told, self.spread = spread is not None, spread or 1.0
+        """The number of values whose errors may meet in one value of the unknown."""
+
+    def count_locations(self, count: int) -> None:
+        """There are at least so many. Unless told, take them for the planes of one transform."""
+        if not self._is_spread_told:
+            self.spread = max(self.spread, count)
+
+    def radius(self, scale: float) -> float:
+        return accepted_distance(self._tolerance * scale, scale)
+
+    def hits(self, course: Course, now: int, seen: Seen, scale: float) -> bool:
+        """Whether the stored result serves call `now`. `scale` is the inputs' typical norm."""
+        is_calm = seen.bend <= _RINGING * seen.step
+        if not is_calm and course.life > 1 and now >= max(course.cut_at, _SETTLED):
+            course.longest, course.cut_at = course.life - 1, now + 2 * course.life
+        is_on_path = seen.bend <= _BREAK * course.pace
+        return is_on_path and now < course.due and seen.distance <= self.radius(scale)
+
+    def plan(self, course: Course, now: int, seen: Seen, scale: float) -> float:
+        """Begin the life of a miss. Returns how many steps its input is to lead by."""
+        may_hold = seen.bend <= _RINGING * seen.step and self.haste(seen) <= 1
+        course.life = self.longest(course, now, seen, scale) if may_hold else 1
+        life = 1 + -(now + 1 + course.turn) % course.life
+        course.due, course.middle, course.pace = now + life, now + (life - 1) / 2, seen.step
+        if life > 1:
+            for momentum, highest in enumerate(self._highest):
+                load = self._error(course, scale, life) / _share(now, bool(momentum))
+                unstable = _DIVERGING * _stiffness(course, life, bool(momentum))
+                self._highest[momentum] = max(highest, load, unstable)
+        # Steps shorten as a solve settles, and momentum fades at the same rate.
+        return (life - 1) / 2 - (life * life - 1) / (4 * (now + 3))
+
+    def longest(self, course: Course, now: int, seen: Seen, scale: float) -> int:
+        """The longest life that keeps all limits."""
+        for life in range(course.longest, 1, -1):
+            if self.load(course, now, seen, scale, life) <= 1:
+                return life
+        return 1
+
+    def load(self, course: Course, now: int, seen: Seen, scale: float, life: int) -> float:
+        """How much of the tightest limit such a life would use."""
+        if not ((radius := self.radius(scale)) > 0 and seen.step < math.inf):
+            return math.inf
+        share = _share(now, self.momentum)
+        if not (self.momentum or self.is_proven):
+            share = _UNPROVEN * _share(now, True)
+        error = self._error(course, scale, life) / share
+        reach = seen.step * (life - 1) / 2 / radius
+        return max(self.step * max(error, _stiffness(course, life, self.momentum)), reach)
+
+    def haste(self, seen: Seen) -> float:
+        """How much of the limit on the input's speed it uses."""
+        most = _FASTEST_WITH_MOMENTUM if self.momentum else _FASTEST
+        return seen.speed * self._meeting / (most * self.detail)
+
+    @property
+    def highest_load(self) -> float:
+        """On the limits, of any life so far, by today's `step` and `momentum`."""
+        return self.step * self._highest[self.momentum]
+
+    def is_stiff(self, course: Course) -> bool:
+        """Whether the location can never hold a result."""
+        return course.longest == 1 or self.step * _stiffness(course, 2, self.momentum) > 1
+
+    @property
+    def _meeting(self) -> float:
+        """The factor by which errors grow where those of all locations meet."""
+        return math.sqrt(self.spread + _ALONE)
+
+    def _error(self, course: Course, scale: float, life: int) -> float:
+        """What a life leaves under a step of 1, as a share of the detail or of the drift."""
+        of_detail = course.peak * self._meeting / self.detail
+        return (life * life - 1) / 12 * max(of_detail, course.change / (_DRIFT * scale))
+
+
+def _stiffness(course: Course, life: int, momentum: bool) -> float:
+    """How much of the limit on stability a life uses, under a step of 1."""
+    return (
+        course.gain * life * ((life + 2) / _MOST_LOAD_WITH_MOMENTUM if momentum else 1 / _MOST_LOAD)
+    )
+
+
+def _share(now: int, momentum: bool) -> float:
+    """Of the detail, that a life may leave. Momentum keeps an error for as long as it has run."""
+    lasting = _SHARE_OF_DETAIL_WITH_MOMENTUM * min((_FULL_SHARE_UNTIL + 10) / (now + 10), 1) ** 2
+    return lasting if momentum else _SHARE_OF_DETAIL

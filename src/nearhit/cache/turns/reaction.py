@@ -1,0 +1,78 @@
+"""Measures the step and the momentum that a solver has declared, from how it reacts to results.
+
+A miss that ends a life makes the result jump by `J`. A gradient step `s` then changes the third
+difference of the inputs by `−s J` in the next call, and by `+s J` in the one after. Momentum
+doubles the first, so that the push lasts. Both factors are fitted to the keys of all locations.
+Bounds and regularisers weaken the reaction, but they weaken the effect of an error as well.
+"""
+
+import math
+
+from nearhit.cache.turns.lives import Lives
+from nearhit.errors import NearhitError
+
+LAGS = 2
+"""The calls after a jump in which the reaction is measured."""
+_LEAST_EXPLAINED = 0.03  # of a third difference's square; chance explains 0.002
+_CONCLUSIVE = 0.1  # the same for an error, since other locations' jumps can explain a little
+_FALSE_STEP = 2.0  # times the declared one
+_LASTING = 1.3  # the first factor over the second, in a solver with momentum
+_WITNESSES = 4  # calls that must have shown momentum, for an error
+_LEAST_FELT = 0.25  # of the step: under a weaker reaction, errors do little
+_HARMFUL = 3.0  # times the limit on errors
+
+
+class Reaction:
+    """Corrects the `lives` of a solver that is not as declared."""
+
+    def __init__(self, lives: Lives) -> None:
+        self._lives, self._step, self._momentum = lives, lives.step, lives.momentum
+        self._pushes: list[tuple[int, float, float, float]] = []
+        self._sums = [[0.0, 0.0, 0.0] for _ in range(LAGS)]
+        self._is_finished = False
+
+    @property
+    def _calls(self) -> float:
+        """Those that have shown the later reaction."""
+        return self._sums[-1][0]
+
+    def add(self, lag: int, third: float, product: float, jump: float) -> None:
+        """Take in the squares of a third difference and of a jump, and their inner product."""
+        if math.isfinite(third + jump) and third > 0:
+            self._pushes.append((lag, third, product, jump))
+
+    def end_call(self) -> None:
+        """Each of the solver's calls has the same weight."""
+        pushes, self._pushes = self._pushes, []
+        if not pushes:
+            return
+        for lag, sums in enumerate(self._sums):
+            totals = list(map(sum, zip(*[p[1:] for p in pushes if p[0] == lag], strict=True)))
+            for i, total in enumerate(totals):
+                sums[i] += total / totals[0]
+        (first, second), lives = (_factor(*sums) for sums in self._sums), self._lives
+        is_lasting = -first > _LASTING * max(second, 0.0) and self._calls > 0
+        lives.momentum, lives.is_proven = self._momentum or is_lasting, first < 0 < second
+        step = min(-first / (1 + lives.momentum), second if self._calls else math.inf)
+        lives.step = _FALSE_STEP * step if step > _FALSE_STEP * self._step else self._step
+
+    def finish(self, name: str) -> None:
+        """Raise, once, if results were reused that the true declaration would have refused."""
+        lives, was_finished, self._is_finished = self._lives, self._is_finished, True
+        (weight, product, jump), first = self._sums[0], -_factor(*self._sums[0]) / self._step
+        is_longer = lives.step > self._step and product**2 > _CONCLUSIVE * max(weight, 3) * jump
+        is_plain = first > (_LEAST_FELT if self._calls >= _WITNESSES else _LASTING)
+        is_false = is_longer or (lives.is_proven and is_plain and lives.momentum != self._momentum)
+        if is_false and lives.highest_load > _HARMFUL and not was_finished:
+            seen = f"steps by about {lives.step / _FALSE_STEP:.2g}" if is_longer else "has momentum"
+            raise NearhitError(
+                f"the operator {name!r} is declared with step={self._step:.2g} and "
+                f"momentum={self._momentum}, but its solver {seen}. Reused results may have "
+                "changed faint features: solve again with the true values"
+            )
+
+
+def _factor(weight: float, product: float, jump: float) -> float:
+    """By least squares, or zero if chance could explain it."""
+    is_plain = product * product > _LEAST_EXPLAINED / max(weight, 1) * weight * jump > 0
+    return product / jump if is_plain else 0.0

@@ -1,0 +1,293 @@
+"""`Cache.linear` in one client. `benchmarks/reuse/planned.py` has many more solves."""
+
+import time
+from concurrent.futures import ThreadPoolExecutor
+from itertools import count
+
+import numpy as np
+import pytest
+
+import nearhit
+from benchmarks.reuse import details, planned
+from nearhit.cache.keys.key import Sketch
+from nearhit.cache.turns.lives import LONGEST
+from tests.cache.chunks import CHUNKS, DECLARED, ITERATIONS, SIZE, TRUTH, exactly, normal, solve
+from tests.cache.solvers import COARSE, drift
+
+START, HEADING = np.random.default_rng(1).standard_normal((2, SIZE), np.float32)
+
+
+@pytest.fixture(autouse=True)
+def patient(monkeypatch):
+    monkeypatch.setattr("nearhit.cache.operator_entries.DEADLINE", 10.0)
+
+
+def connect(**options):
+    options = {"tolerance": 0.1, "cost_rule": False, "memory": 1 << 26} | options
+    return nearhit.connect(None, job="j", geometry={}, **options)
+
+
+def share_of_hits(cache):
+    stats = cache.stats()
+    return stats["hits_local"] / (stats["lookups"] + stats["bypassed"])
+
+
+def weak(x):
+    return x / 100
+
+
+def along_a_line(operator, calls=24):
+    return [operator(START + np.float32(1e-3 * i) * HEADING) for i in range(calls)]
+
+
+@pytest.mark.parametrize("momentum", [False, True])
+@pytest.mark.parametrize("dtype", "fdFD")
+def test_over_half_of_the_calls_hit_and_the_solve_stays_on_course(momentum, dtype):
+    truth = (TRUTH + (1j * TRUTH[::-1] if dtype.isupper() else 0)).astype(dtype)
+    with connect() as cache:
+        operator = cache.linear(normal, **DECLARED | {"momentum": momentum})
+        x = solve(operator.many, momentum=momentum, truth=truth)
+        assert share_of_hits(cache) > 0.5
+        assert cache.stats()["store"]["entries"] <= 2 * CHUNKS
+    assert x.dtype == dtype and drift(x, solve(exactly, momentum=momentum, truth=truth)) < 0.002
+
+
+@pytest.mark.parametrize("marks", [False, True])
+@pytest.mark.parametrize("way", ["one by one", "threads", "halves"])
+def test_chunks_may_come_in_any_number_of_calls(way, marks):
+    def many(xs):
+        if way == "halves":
+            return operator.many(xs[:5]) + operator.many(xs[5:], range(5, CHUNKS))
+        return list((pool.map if way == "threads" else map)(operator, xs, range(CHUNKS)))
+
+    with connect() as cache, ThreadPoolExecutor(4) as pool:
+        operator = cache.linear(normal, **DECLARED)
+        x = solve(many, cache.next_iteration if marks else lambda: None)
+        assert share_of_hits(cache) > 0.5
+    assert drift(x, solve(exactly)) < 0.002
+
+
+def test_several_steps_may_lie_between_two_marks():
+    with connect(iterations=20) as cache:
+        operator, steps = cache.linear(normal, **DECLARED | {"momentum": False}), count(1)
+        solve(operator.many, lambda: next(steps) % 4 or cache.next_iteration(), momentum=False)
+        assert share_of_hits(cache) > 0.5
+
+
+@pytest.mark.parametrize("locations", [range(16), range(3, 64, 4), [f"p{i}" for i in range(16)]])
+def test_neighbours_take_turns_so_that_each_call_has_as_many_misses(locations):
+    computed = []
+    with connect() as cache:
+        operator = cache.linear(lambda x, _: computed.append(i) or weak(x), **DECLARED)
+        for i in range(24):
+            operator.many([START + np.float32(1e-3 * i) * HEADING] * 16, locations)
+    assert np.bincount(computed)[8:].tolist() == [16 // LONGEST] * 16
+
+
+def test_the_errors_of_a_life_cancel():
+    with connect(iterations=range(1000, 1024)) as cache:
+        results = along_a_line(cache.linear(weak, **DECLARED | {"momentum": False}))
+    errors = (np.array(results) - along_a_line(weak))[8:]
+    assert np.linalg.norm(errors.mean(0)) < 0.01 * np.linalg.norm(errors, axis=1).mean()
+
+
+def test_results_are_read_only_and_keep_their_values():
+    buffer = np.empty(SIZE, np.float32)
+    with connect() as cache:
+        operator, copies = cache.linear(lambda x: np.divide(x, 100, out=buffer), **DECLARED), []
+        results = along_a_line(lambda x: (y := operator(x), copies.append(y.copy()))[0])
+        assert share_of_hits(cache) > 0.5
+    assert not any(y.flags.writeable for y in results)
+    np.testing.assert_array_equal(results, copies)
+
+
+def test_a_function_may_overwrite_its_input():
+    with connect() as cache:
+        plain = along_a_line(cache.linear(weak, **DECLARED))
+        in_place = along_a_line(cache.linear(lambda x: np.divide(x, 100, out=x), **DECLARED))
+    np.testing.assert_array_equal(in_place, plain)
+
+
+def test_inputs_in_any_memory_order_get_the_same_results():
+    with connect() as cache:
+        plain, operator = (cache.linear(weak, **DECLARED) for _ in range(2))
+        turned = along_a_line(lambda x: operator(np.asfortranarray(x.reshape(32, -1))).ravel())
+        np.testing.assert_array_equal(turned, along_a_line(plain))
+
+
+@pytest.mark.parametrize("tolerance", [0.1, 0.003, 0.001, 0])
+def test_no_result_is_for_an_input_outside_the_tolerance(tolerance):
+    with connect(tolerance=tolerance) as cache:
+        results = along_a_line(cache.linear(weak, **DECLARED))
+        assert bool(share_of_hits(cache)) == bool(tolerance)
+    assert max(map(drift, results, along_a_line(weak))) <= tolerance
+
+
+@pytest.mark.parametrize("jump", [3, 0.01, -0.002, np.nan, np.inf])
+@pytest.mark.parametrize("at", range(12, 12 + LONGEST))
+@pytest.mark.filterwarnings("error")
+def test_an_input_that_leaves_its_path_gets_its_exact_result(jump, at):
+    with connect() as cache:
+        along_a_line(operator := cache.linear(weak, **DECLARED), at)
+        x = START + np.float32(1e-3 * at + jump) * HEADING
+        np.testing.assert_array_equal(operator(x), weak(x))
+        assert max(map(drift, along_a_line(operator), along_a_line(weak))) < 0.002
+
+
+@pytest.mark.parametrize("change", [lambda x: x.astype(float), lambda x: x.reshape(2, -1)])
+def test_an_input_of_another_type_or_shape_gets_its_exact_result(change):
+    with connect() as cache:
+        along_a_line(operator := cache.linear(weak, **DECLARED), 13)
+        x = change(START + np.float32(0.013) * HEADING)
+        np.testing.assert_array_equal(operator(x), weak(x), strict=True)
+
+
+def test_damaged_results_and_inputs_are_never_used():
+    def damage():
+        np.frombuffer(cache._context.store._own_entries.arena.memory, np.uint8)[
+            3 : 1 << 20 : 2000
+        ] ^= 64
+
+    with connect() as cache:
+        x = solve(cache.linear(normal, **DECLARED).many, damage)
+        assert share_of_hits(cache) == 0
+    np.testing.assert_array_equal(x, solve(exactly))
+
+
+def test_a_late_result_is_a_miss(monkeypatch):
+    with connect() as cache:
+        along_a_line(operator := cache.linear(weak, **DECLARED), 13)
+        hits = cache.stats()["hits_local"]
+        monkeypatch.setattr("nearhit.cache.operator_entries.DEADLINE", 0.0)
+        np.testing.assert_array_equal(operator(x := START + np.float32(0.013) * HEADING), weak(x))
+        assert cache.stats()["hits_local"] == hits and cache.stats()["late"] == 1
+
+
+def test_after_an_error_in_the_function_no_old_result_passes_for_the_new():
+    failures = []
+
+    def failing(x):
+        return 1 // 0 if failures and failures.pop() else weak(x)
+
+    def persistent(x):
+        failures.append(next(calls) in range(12, 12 + LONGEST))
+        try:
+            return operator(x)
+        except ZeroDivisionError:
+            return weak(x)
+
+    with connect() as cache:
+        operator, calls = cache.linear(failing, **DECLARED), count()
+        assert max(map(drift, along_a_line(persistent), along_a_line(weak))) < 0.0035
+
+
+@pytest.mark.parametrize("memory", [0, 1 << 16, 1 << 18])
+def test_too_little_memory_costs_only_hits(memory):
+    with connect(memory=memory) as cache:
+        assert drift(solve(cache.linear(normal, **DECLARED).many), solve(exactly)) < 0.002
+
+
+def test_locations_that_have_left_give_their_memory_back():
+    with connect() as cache:
+        operator = cache.linear(lambda x, _: weak(x), **DECLARED)
+        for i in range(20):
+            operator.many([START] * 50, range(50 * i, 50 * i + 50))
+            cache.next_iteration()
+        assert cache.stats()["store"]["entries"] <= 50 * (LONGEST + 1)
+
+
+@pytest.mark.parametrize(
+    ("wrong", "said"),
+    [
+        *(({"step": each}, "step must be") for each in (0, -1, np.nan, None, np.ones(3), "1")),
+        *(({"detail": each}, "detail must be") for each in (0, None, np.inf)),
+        ({"momentum": 0.9}, "True or False"),
+        ({"spread": 0}, "spread must be"),
+    ],
+)
+def test_a_bad_declaration_is_refused_by_name(wrong, said):
+    with connect() as cache, pytest.raises(nearhit.NearhitError, match=said):
+        cache.linear(weak, **DECLARED | wrong)
+
+
+@pytest.mark.parametrize(
+    ("function", "x", "said"),
+    [
+        (weak, [1.0], "takes NumPy arrays"),
+        (weak, np.arange(3), "takes NumPy arrays"),
+        (np.diff, START, "like its input"),
+        (np.fft.fft, START, "like its input"),
+        (list, START, "like its input"),
+    ],
+)
+def test_unfit_inputs_and_results_are_refused(function, x, said):
+    with connect() as cache, pytest.raises(nearhit.NearhitError, match=said):
+        cache.linear(function, **DECLARED)(x)
+
+
+@pytest.mark.parametrize(("useful", "cost"), [(0, 0.02), (0, 0.1), (0, 0.5), (1, 0.02), (1, 0.1)])
+@pytest.mark.parametrize("told", [False, True])
+def test_it_gains_or_steps_aside(useful, cost, told, monkeypatch):
+    """On a clock that only the function and the keys move. A miss makes two keys."""
+    clock, random = [0.0], np.random.default_rng(2)
+
+    def taking(seconds, function):
+        def call(*arguments):
+            clock[0] += seconds
+            return function(*arguments)
+
+        return call
+
+    monkeypatch.setattr(time, "monotonic", lambda: clock[0])
+    monkeypatch.setattr(Sketch, "of", taking(0.01 * cost / 2, Sketch.of))
+    with connect(cost_rule=True, iterations=ITERATIONS if told else None) as cache:
+        many = cache.linear(taking(0.01, normal), **DECLARED).many
+        solve(lambda xs: many(xs if useful else random.standard_normal(xs.shape, np.float32)))
+        (stats,) = cache.stats()["operators"].values()
+    assert clock[0] < 0.01 * CHUNKS * ITERATIONS * (0.6 if useful else 1.04)
+    assert useful or "fresh direction" in stats["stepped_aside"]
+
+
+@pytest.mark.parametrize("cut", planned.CUTS)
+@pytest.mark.parametrize("solver", ["FISTA", "ISTA"])
+def test_features_at_the_worst_spots_of_a_light_half_keep_their_contrast(cut, solver):
+    problem = details.Setting("light half", cut, 30, 1, "halo", solver, "positive", iterations=120)
+    solve = planned.Solve(planned.Setting(problem, strength=0.3))
+    first = solve.outcome()
+    solve.aim()
+    assert first.on_course and solve.outcome().on_course, first
+    assert first.hits or cut == "spectrum"
+
+
+def test_a_coarse_detail_spoils_a_light_slice_that_its_own_detail_keeps():
+    solve = planned.Solve(planned.Setting(details.Setting(ratio=100, prior="positive")))
+    coarse = solve.outcome(COARSE)
+    assert COARSE * coarse.contrast > 0.1 * solve.detail and coarse.drift < 0.01
+    assert solve.outcome().on_course
+
+
+@pytest.mark.parametrize("seed", [227, 1140, 1193, 1518, 1566])  # the worst under higher limits
+def test_a_dense_slice_beside_a_bound_keeps_the_detail(seed):
+    """In the first, a value that rests on the bound moves by 14% of it. No feature there does."""
+    assert (outcome := planned.measure(planned.Setting.drawn(seed), aim=seed == 227)).on_course, (
+        outcome
+    )
+
+
+@pytest.mark.parametrize("lie", ["step", "momentum"])
+def test_a_false_declaration_ends_on_course_or_in_an_error(lie):
+    outcomes = [planned.measure(planned.Setting.drawn(seed, lie)) for seed in range(12)]
+    assert all(each.on_course or each.refused for each in outcomes), outcomes
+    assert any(each.hits for each in outcomes)
+
+
+@pytest.mark.parametrize(
+    ("lie", "said"), [({"step": 0.02}, "steps by about"), ({"momentum": False}, "has momentum")]
+)
+def test_the_error_names_what_was_false_and_comes_once(lie, said):
+    cache = connect()
+    for detail in 0.03, 0.3, 3:
+        solve(cache.linear(normal, **DECLARED | {"detail": detail} | lie).many)
+    with pytest.raises(nearhit.NearhitError, match=said):
+        cache.close()
+    cache.close()
