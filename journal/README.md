@@ -51,7 +51,7 @@ the `release` that first held the entry and, if something has taken its place, `
 | [Bugs of the cache in users' solvers](bugs/own-solver/README.md) | 89 |
 | [Bugs of the cache across nodes](bugs/cache-sharing/README.md) | 20 |
 | [Bugs of saves and offloaded state](bugs/saves/README.md) | 53 |
-| [Bugs of clusters and their teams](bugs/cluster/README.md) | 56 |
+| [Bugs of clusters and their teams](bugs/cluster/README.md) | 57 |
 | [Bugs of commands, batches and outputs](bugs/commands/README.md) | 72 |
 | [Bugs of reading files](bugs/files/README.md) | 32 |
 | [Bugs of screening and correcting frames](bugs/screening/README.md) | 62 |

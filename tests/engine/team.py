@@ -1,5 +1,6 @@
 """The engine on several nodes, which are threads of this process."""
 
+import weakref
 from typing import NamedTuple
 
 import msgspec
@@ -14,6 +15,7 @@ from tests.team.ranks import on_each_rank
 
 CORES = 2
 WAYS = ("shared", "streamed", "stacked", "offloaded", "offloaded and streamed")
+SPEEDS = np.array([[1, 0.01, 1], [0.01, 0.01, 1], [1, 0.3, 0.01]])
 
 
 class Solved(NamedTuple):
@@ -51,3 +53,23 @@ def on_team(trial, way, nodes=3, each=None, **changes):
     volumes, tallies = zip(*results, strict=True)
     assert all(tally == tallies[0] for tally in tallies)
     return Solved(np.concatenate(volumes, 1), tallies[0])
+
+
+def moving_after(iterations, held=None):
+    """What every node does after each iteration. It notes whether its old rows are still `held`."""
+    due = {}
+
+    def each(engine, iteration):
+        backend, rank = engine.backend, engine.team.rank
+        if iteration in iterations:
+            due[rank] = SPEEDS[iterations.index(iteration) % len(SPEEDS)]
+        if rank in due and engine.wind_down():
+            old, speeds = backend.local.partition, due.pop(rank)
+            before = [weakref.ref(a.base) for a in (backend.data_term, *backend.arrays().values())]
+            engine.stop()
+            new = old.with_counts(old.rows_for(speeds, 3), old.planes_for(speeds, 3))
+            backend.reshare(new, backend.store.budget)
+            if held is not None:
+                held.extend(each() is not None for each in before)
+
+    return each

@@ -1,43 +1,20 @@
 """Rows and planes that move between the nodes in the middle of a solve."""
 
 import gc
-import weakref
 from functools import cache
 
 import numpy as np
 import pytest
 
 from benchmarks.reuse.trials import Case, Trial
-from tests.engine.team import on_team
+from tests.engine.team import moving_after, on_team
 
 pytestmark = pytest.mark.usefixtures("one_blas_thread")
-
-SPEEDS = np.array([[1, 0.01, 1], [0.01, 0.01, 1], [1, 0.3, 0.01]])
 
 
 @cache
 def trial():
     return Trial(Case("chip", 64, iterations=80))
-
-
-def moving_after(iterations, held=None):
-    """What every node does after each iteration. It notes whether its old rows are still `held`."""
-    due = {}
-
-    def each(engine, iteration):
-        backend, rank = engine.backend, engine.team.rank
-        if iteration in iterations:
-            due[rank] = SPEEDS[iterations.index(iteration) % len(SPEEDS)]
-        if rank in due and engine.wind_down():
-            old, speeds = backend.local.partition, due.pop(rank)
-            before = [weakref.ref(a.base) for a in (backend.data_term, *backend.arrays().values())]
-            engine.stop()
-            new = old.with_counts(old.rows_for(speeds, 3), old.planes_for(speeds, 3))
-            backend.reshare(new, backend.store.budget)
-            if held is not None:
-                held.extend(each() is not None for each in before)
-
-    return each
 
 
 @pytest.mark.parametrize("way", ["streamed", "stacked"])

@@ -46,6 +46,7 @@
 | [etcd-refused-a-certificate-with-a-login](etcd-refused-a-certificate-with-a-login.md) | An etcd that wanted both a client certificate and a login refused every request | 0.3.0 | fixed |
 | [failures-that-were-never-explained](failures-that-were-never-explained.md) | Four unexplained failures, tried again under load | 0.5.0 | fixed |
 | [finished-parts-deleted](finished-parts-deleted.md) | A finished `--out-on-nodes` volume was deleted by a rerun, or by restoring the registry | 0.3.0 | fixed |
+| [kernels-moved-to-another-vector-width](kernels-moved-to-another-vector-width.md) | Kernels were sent as they were to nodes whose processors lay them out differently | 0.6.0 | fixed |
 | [membership-flapped-in-an-even-split](membership-flapped-in-an-even-split.md) | In a partition of two nodes against two, the halves kept convicting each other and returning | 0.3.0 | fixed |
 | [messages-were-neither-checked-nor-signed](messages-were-neither-checked-nor-signed.md) | Messages between processes had no checksum and no signature, and ranks listened on every interface | 0.3.0 | Replaced: Signing between machines, by [encrypted-records](../../decisions/cluster/encrypted-records.md) |
 | [nodes-that-returned-one-by-one-failed-the-job](nodes-that-returned-one-by-one-failed-the-job.md) | After `cluster down`, nodes that came back more than 30 s apart failed the unfinished jobs | 0.3.0 | fixed |

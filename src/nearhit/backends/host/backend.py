@@ -166,6 +166,7 @@ class HostBackend(Backend):
         del self.data_term
         self.local.reshare(partition)
         self.planes.reshare()
+        self._is_prepared &= self.planes.has_kernels
         self._shape, values = (length(self.local.rows), *self._shape[1:]), self.local.arrays.values
         self.data_term = values(self.declared.data_term)
         self.states = [self._new_state(solve, values) for solve in range(solves)]

@@ -20,6 +20,7 @@ from nearhit.team.moving import move_layers
 from nearhit.team.socket_exchange import SocketExchange
 
 _TASKS_PER_THREAD = 4
+_MOST_LANES = 16
 
 WithLags = Callable[[int, int, np.ndarray], None]
 """Takes a plane's number, a quadrant's, and an array for those lags."""
@@ -50,16 +51,23 @@ class NodePlanes:
         self.stacks = PlaneStacks(self.exchange, local)
         self.operator = Planes(local.geometry)
         self.kernels: dict[int, np.ndarray] = {}
-        self._has_kernels = False
+        self.has_kernels = False
         self._follow_rows()
 
     def reshare(self) -> None:
-        """Collective, once the rows have moved. The kernels go to their new owners."""
+        """Collective, once the rows have moved. The kernels go to their new owners.
+
+        They suit only one width of vectors, so a team with several must `make_kernels` again.
+        """
         before, mesh = self.owners, self._local.team
         assert isinstance(mesh, Mesh)
         self._follow_rows()
         array = SolveArrays(self._local.geometry).kernels(self.operator)
-        move_layers(mesh, (before, self.owners), array, self.kernels)
+        widths = mesh.allreduce((np.arange(_MOST_LANES + 1) == array.shape[-1]).astype(np.int64))
+        if np.count_nonzero(widths) == 1:
+            return move_layers(mesh, (before, self.owners), array, self.kernels)
+        self.kernels.clear()
+        self.has_kernels = False
 
     def _follow_rows(self) -> None:
         local = self._local
@@ -94,19 +102,19 @@ class NodePlanes:
     def adopt_kernels(self, made: Kernels) -> None:
         """Those of another backend on the same team and hardware, if they are this one's too."""
         if made[:2] == self.made_kernels()[:2]:
-            self.kernels, self._has_kernels = made.by_plane, True
+            self.kernels, self.has_kernels = made.by_plane, True
 
     def make_kernels(self, make: WithLags | None = None, take: WithLags | None = None) -> None:
         """Collective. Unless they have been made.
 
         If planes are repacked, another device may `make` the old lags and `take` the new.
         """
-        if self._has_kernels:
+        if self.has_kernels:
             return
         with self._local.timed("kernels"):
             array = SolveArrays(self._local.geometry).kernels(self.operator)
             self.kernels = self.exchange.table(array, self._local.store.budget.kernels)
-            self._has_kernels = True
+            self.has_kernels = True
             if not self._local.geometry.is_repacked:
                 return self.exchange.each(self.owners, self._make_kernel)
             self.use_threads(self._local.store.budget.threads.misfit)
