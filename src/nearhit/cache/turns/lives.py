@@ -26,7 +26,6 @@ from nearhit.cache.keys.key import accepted_distance
 LONGEST = 4
 _MOST_LOAD = 1.0  # gain × step × life
 _MOST_LOAD_WITH_MOMENTUM = 2.7  # gain × step × life × (life + 2)
-_DIVERGING = 2.0  # the weight of that limit, where a false declaration has broken it
 _SHARE_OF_DETAIL = 0.12
 _SHARE_OF_DETAIL_WITH_MOMENTUM = 0.007
 _UNPROVEN = 3.0  # times that, for a solver that has yet to show that it has no momentum
@@ -117,7 +116,7 @@ class Lives:
         if life > 1:
             for momentum, highest in enumerate(self._highest):
                 load = self._error(course, scale, life) / _share(now, bool(momentum))
-                unstable = _DIVERGING * _stiffness(course, life, bool(momentum))
+                unstable = _stiffness(course, life, bool(momentum))
                 self._highest[momentum] = max(highest, load, unstable)
         # Steps shorten as a solve settles, and momentum fades at the same rate.
         return (life - 1) / 2 - (life * life - 1) / (4 * (now + 3))

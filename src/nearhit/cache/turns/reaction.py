@@ -19,7 +19,6 @@ _FALSE_STEP = 2.0  # times the declared one
 _LASTING = 1.3  # the first factor over the second, in a solver with momentum
 _WITNESSES = 4  # calls that must have shown momentum, for an error
 _LEAST_FELT = 0.25  # of the step: under a weaker reaction, errors do little
-_HARMFUL = 3.0  # times the limit on errors
 
 
 class Reaction:
@@ -63,7 +62,7 @@ class Reaction:
         is_longer = lives.step > self._step and product**2 > _CONCLUSIVE * max(weight, 3) * jump
         is_plain = first > (_LEAST_FELT if self._calls >= _WITNESSES else _LASTING)
         is_false = is_longer or (lives.is_proven and is_plain and lives.momentum != self._momentum)
-        if is_false and lives.highest_load > _HARMFUL and not was_finished:
+        if is_false and lives.highest_load > 1 and not was_finished:
             seen = f"steps by about {lives.step / _FALSE_STEP:.2g}" if is_longer else "has momentum"
             raise NearhitError(
                 f"the operator {name!r} is declared with step={self._step:.2g} and "
