@@ -27,7 +27,9 @@ def verdicts(iterations, left=2000):
 @pytest.mark.parametrize("links", LINKS)
 def test_only_the_bad_link_is_named(links):
     found = verdicts(LINKS[links])
-    assert {each.rank for each in found} == (set() if "equal" in links else {int(links[0])})
+    assert {rank for each in found for rank in each.ranks} == (
+        set() if "equal" in links else {int(links[0])}
+    )
     if "equal" not in links and "loses" not in links:
         assert any(each.should_go for each in found)
 
@@ -39,7 +41,13 @@ def with_delays(delays, nodes=8):
 
 def test_a_link_that_doubles_an_iteration_goes_after_four():
     (found,) = verdicts(with_delays([1] * 4), left=60)
-    assert (found.rank, found.should_go) == (2, True) and found.usual == pytest.approx(1)
+    assert (found.ranks, found.should_go) == ([2], True) and found.usual == pytest.approx(1)
+
+
+def test_the_nodes_behind_one_slow_link_go_together():
+    transit = 0.2 + 3 * np.isin(np.arange(32), [8, 9, 10, 11])
+    (found,) = verdicts([(4, 0.8, transit, np.zeros(32))] * 4)
+    assert (sorted(found.ranks), found.should_go) == ([8, 9, 10, 11], True)
 
 
 def test_near_the_end_it_is_named_but_stays():

@@ -36,6 +36,11 @@ def test_partners_are_few_and_mutual_and_relays_share_the_work(size):
         assert max(Counter(view.relay_for).values()) <= size**0.5 + 2
 
 
+def test_nodes_that_share_machines_are_grouped_by_them_while_their_partners_stay_few():
+    counts = [group_count(*team) for team in ((1000, 125), (1000, 500), (1000, 2), (64, 8))]
+    assert counts == [125, 31, 31, 1]
+
+
 def test_only_large_teams_or_small_messages_are_relayed():
     def relays(size, piece):
         return Groups(0, size, group_count(size)).should_relay(piece)

@@ -41,7 +41,8 @@ Rows move in memory, between two iterations of one epoch. No save, election or l
 
 A node's rows are one range, so the shifts add up along the ranks: on 64 nodes a move across the whole team sends nearly every row. Hence the neighbourhoods.
 
-The budget is made anew for the largest share. That may grow only as far as every node still streams its planes and stages its saves in memory, and has the disk.
+The budget is made anew for the largest share. That may grow only as far as every node still streams its planes, keeps their trends, and has the disk.
+Unless the user asked for `--save-every`, it may take the memory in which saves are staged, once no save is in it. Otherwise the slab on machines of 16 GiB could grow by 1.05, and not 1.28.
 So **an offloaded job keeps even shares**, as do GPUs and an approximate region. Between machines a job reserves a fifth more for this.
 
 A node is still dropped for a slow link, or if no move is in prospect.

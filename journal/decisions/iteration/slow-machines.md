@@ -129,4 +129,4 @@ A 384²×96 chip on four imitation machines of one core at 1 Gbit/s, on cores th
 | 5% of packets lost, both ways | 27.0 | 27.7 | Named, and kept |
 
 The first row is from `benchmarks.state.failures`, whose job fetches its scan from the command. Before the change, its 256²×64 job took 29.6 s against 12.6. The second row misses the aim of 1.3 times.
-Nodes that share a machine are not tested before the set-up, and only one link is found at a time.
+Nodes that share a machine are not tested before the set-up. Later they go together.

@@ -21,13 +21,19 @@ _LEAST_DIRECT_BYTES = 16 << 10
 """A smaller message costs more than sending its bytes a second time does."""
 
 
-def group_count(nodes: int) -> int:
-    """For a team of this size, unless the environment asks for another number."""
+def group_count(nodes: int, machines: int = 1) -> int:
+    """For a team of this size, unless the environment asks for another number.
+
+    If each group is one machine, only the hop between a relay and an owner needs a link.
+    """
     if asked := os.environ.get(GROUPS_VARIABLE):
         if not (asked.isdecimal() and int(asked)):
             raise NearhitError(f"{GROUPS_VARIABLE} must be a whole number from 1, not {asked!r}")
         return min(int(asked), nodes)
-    return 1 if nodes <= MOST_UNGROUPED else math.isqrt(nodes)
+    if nodes <= MOST_UNGROUPED:
+        return 1
+    has_few_partners = machines + nodes / machines <= _MOST_DIRECT
+    return machines if 1 < machines <= nodes / 2 and has_few_partners else math.isqrt(nodes)
 
 
 class Groups:

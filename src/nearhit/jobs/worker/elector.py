@@ -251,7 +251,8 @@ class Elector:
     def _propose(self, record: JobRecord, team: Team) -> None:
         log.info("proposing epoch %d with %d nodes", record.epoch + 1, len(team.endpoints))
         registry, replaced = self._cluster.registry, self._team.key
-        team = replace(team, groups=group_count(len(team.members)))
+        machines = len({node.host for node in team.members})
+        team = replace(team, groups=group_count(len(team.members), machines))
         if len(team.members) > MOST_IN_RECORD:
             team = replace(team, key=f"seats/{self._job}/teams/{os.urandom(8).hex()}")
             registry.post(team.key, msgspec.msgpack.encode(team))

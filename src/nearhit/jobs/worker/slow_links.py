@@ -31,7 +31,8 @@ _Iteration = tuple[float, float, np.ndarray, np.ndarray]
 
 
 class SlowLink(NamedTuple):
-    rank: int
+    ranks: list[int]
+    """The worst first. Any others are bad too, as the nodes of one machine are."""
     delay: float
     """The seconds that it adds to an iteration."""
     usual: float
@@ -48,7 +49,7 @@ def slow_at_the_start(mesh: Mesh, traffic: float) -> tuple[int, float] | None:
     for size in _TEST_BYTES:
         seconds = time_links(mesh, size)
         rank = int(seconds.argmax())
-        if not (_stands_out(seconds, rank) and 2 * size < _SLOW_RATE * seconds[rank]):
+        if not (_standing_out(seconds) and 2 * size < _SLOW_RATE * seconds[rank]):
             return None
     return rank, 2 * size / float(seconds[rank])
 
@@ -74,15 +75,16 @@ class SlowLinks:
         # Means, since lost packets stall only some iterations. One long pause says nothing.
         del recent[int(np.argmax([each[0] for each in recent]))]
         now, work, transit, lost = (np.mean(each, 0) for each in zip(*recent, strict=True))
-        is_lossy = lost.max() >= _LEAST_LOST and _stands_out(lost, int(lost.argmax()))
-        rank = int((lost if is_lossy else transit).argmax())
-        usual = float(min(max(now - transit[rank] + np.median(transit), work, 0.05 * now), now))
-        delay, saved = float(now) - usual, left * (now - usual * nodes / (nodes - 1))
-        is_costly = bool(delay >= _LEAST_SHARE * now)
-        if not (is_lossy or (is_costly and _stands_out(transit, rank))):
+        lossy = [rank for rank in _standing_out(lost) if lost[rank] >= _LEAST_LOST]
+        if not (ranks := lossy or _standing_out(transit)):
             return None
-        repays = bool(saved > _REGROUPING * usual + _REGROUPING_SECONDS)
-        return SlowLink(rank, delay, usual, float(lost[rank]) * is_lossy, is_costly and repays)
+        later = transit[ranks].max() - np.delete(transit, ranks).max()
+        usual = float(min(max(now - later, work, 0.05 * now), now))
+        delay, saved = float(now) - usual, left * (now - usual * nodes / (nodes - len(ranks)))
+        if not (lossy or delay >= _LEAST_SHARE * now):
+            return None
+        repays = delay >= _LEAST_SHARE * now and saved > _REGROUPING * usual + _REGROUPING_SECONDS
+        return SlowLink(ranks, delay, usual, float(lost[ranks[0]]) * bool(lossy), bool(repays))
 
     def _recent(self) -> list[_Iteration]:
         """Just enough of the latest iterations to judge by, or none."""
@@ -95,5 +97,7 @@ class SlowLinks:
         return []
 
 
-def _stands_out(seconds: np.ndarray, rank: int) -> bool:
-    return bool(seconds[rank] > _STANDS_OUT * np.median(np.delete(seconds, rank)))
+def _standing_out(figures: np.ndarray) -> list[int]:
+    """The ranks that do, from the worst on."""
+    ranks = np.argsort(-figures)
+    return list(ranks[figures[ranks] > _STANDS_OUT * np.median(figures[ranks[1:]])].tolist())

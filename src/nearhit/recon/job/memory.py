@@ -140,6 +140,8 @@ class MemoryNeeds:
     """Whether its passes over the disk may go without spare buffers, which is slower."""
     growth: float = field(default=1.0, kw_only=True)
     """How many times its even share a node may have a use for, among unequal machines."""
+    stages_last: bool = field(default=False, kw_only=True)
+    """Whether the staging of saves gets only the memory that the iterations can't use."""
 
     @classmethod
     def of(
@@ -229,10 +231,10 @@ class MemoryNeeds:
             examining=self.examining + ENCRYPTION,
         )
 
-    def grown(self, growth: float) -> "MemoryNeeds":
-        """On a node with so many times the rows and the planes."""
+    def grown(self, growth: float, saves_often: bool = True) -> "MemoryNeeds":
+        """On a node with so many times the rows and the planes. They are worth a few slow saves."""
         sizes: dict[str, Any] = {n: math.ceil(growth * getattr(self, n)) for n in _SHARED_OUT}
-        return replace(self, growth=1.0, **sizes)
+        return replace(self, growth=1.0, stages_last=growth > 1 and not saves_often, **sizes)
 
     @property
     def state(self) -> int:
@@ -267,8 +269,15 @@ class MemoryNeeds:
     @property
     def streaming_memory(self) -> int:
         """With this much, all but the first iterations go at full speed."""
-        streams = self.cached * int(STREAMED_COPIES * self.usual_misses)
-        return self.memory + streams + (self.nodes > 1) * self.trends
+        staging = self.saves * self.solver * self.stages_last
+        least = max(self.memory - staging, self._in_memory(self.cores))
+        return least + self._for_links
+
+    @property
+    def _for_links(self) -> int:
+        """The trends, and what usual streams take beyond the stack whose place they have."""
+        streams = max(int(STREAMED_COPIES * self.usual_misses) - self.first_misses, 0)
+        return self.cached * streams + (self.nodes > 1) * self.trends
 
     @property
     def sharing_memory(self) -> int:
@@ -364,7 +373,9 @@ class MemoryNeeds:
             return max(min(free // self.setup_thread, cores), 1)
 
         spare = limit - self._iterating(cores)
-        snapshot = self.saves * self.solver * (self.solver <= spare)
+        snapshot = (
+            self.saves * self.solver * (self.solver <= spare - self.stages_last * self._for_links)
+        )
         spare -= snapshot
         has_trends = self.trends <= spare
         spare -= self.trends * (has_trends and self.nodes > 1)

@@ -113,11 +113,17 @@ class Room(NamedTuple):
     budget_at: Callable[[float], Budget]
     """For a team whose largest share is so many times an even one."""
     growth: float
-    """The most that there is memory and disk for, without any loss of speed."""
+    """The most that there is memory and disk for, at full speed."""
 
 
 def agree_on_room(
-    cluster: Cluster, job: str, prepared: PreparedJob, team: list[Member], mesh: Mesh, copies: int
+    cluster: Cluster,
+    job: str,
+    prepared: PreparedJob,
+    team: list[Member],
+    mesh: Mesh,
+    copies: int,
+    saves_often: bool,
 ) -> Room:
     """Collective. The job's reservation sets it, or else the node with the least memory."""
     needs = needs_of(prepared, team)
@@ -128,7 +134,7 @@ def agree_on_room(
         needs = with_disks(needs, len(solving_nodes(cluster)))
 
     def budget_at(growth: float) -> Budget:
-        return budget_within(prepared, needs.grown(growth), limit, tightest)
+        return budget_within(prepared, needs.grown(growth, saves_often), limit, tightest)
 
     if needs.growth == 1:
         return Room(budget_at, 1.0)
@@ -137,7 +143,7 @@ def agree_on_room(
     fitting = (
         growth
         for growth in np.linspace(_GROWTH_BY_SPEED * needs.growth, 1, _GROWTHS_TRIED).tolist()
-        if growth * disk <= free and needs.grown(growth).streaming_memory <= memory
+        if growth * disk <= free and needs.grown(growth, saves_often).streaming_memory <= memory
     )
     return Room(budget_at, mesh.share(next(fitting, 1.0), float))
 

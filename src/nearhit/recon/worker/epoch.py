@@ -150,7 +150,8 @@ class Epoch(BaseEpoch):
 
     def _agree_on_room(self, prepared: PreparedJob) -> Room:
         members, copies = self._team.members, self._copies
-        return agree_on_room(self._cluster, self._job, prepared, members, self._mesh, copies)
+        often = self._mesh.share(bool(self._orders.settings.save_every), bool)
+        return agree_on_room(self._cluster, self._job, prepared, members, self._mesh, copies, often)
 
     def _work(self, examining: float) -> None:
         mesh, problem = self._mesh, self._prepared.problem

@@ -90,7 +90,8 @@ class Pace(epoch.Pace):
         own, links = total[:-1].reshape(2, 4, -1)
         transit, lost = links.reshape(2, 2, -1).max(1)
         work = Work(own[0], own[1], own[2], transit)
-        if self._sharing and self._sharing.judge(bool(total[-1]), work, seconds, left):
+        sharing, is_saving = self._sharing, self._saving.was_busy_within(0)
+        if sharing and sharing.judge(bool(total[-1]), work, seconds, left, is_saving):
             self._forget()
             self._transit.take()
             self._sent = self._mesh.bytes_sent
@@ -115,10 +116,7 @@ class Pace(epoch.Pace):
         if self._is_shared():
             return self._forget()
         name, *others = (self._mesh.names[rank] for rank in (found.rank, *found.others))
-        who = f"node {name} was left behind: its"
-        if others:
-            who = f"nodes {', '.join([name, *others])} were left behind: their"
-        reason = f"{who} work delayed each iteration by {found.delay:.1f} s"
+        reason = f"{_left_behind(name, others)} work delayed each iteration by {found.delay:.1f} s"
         self._saving.regroup(name, reason, np.inf, found.usual, tuple(others))
 
     def _judge_links(
@@ -128,9 +126,10 @@ class Pace(epoch.Pace):
         if not (found := self._slow_links.judge(seconds, working, work.transit, lost, left)):
             self.notice = ""
             return
-        name = self._mesh.names[found.rank]
+        name, *others = (self._mesh.names[rank] for rank in found.ranks)
         fault = "loses packets" if found.lost else "is far slower than the others"
-        if (notice := f"the link of node {name} {fault}") != self.notice:
+        more = f", like that of {len(others)} more" * bool(others)
+        if (notice := f"the link of node {name} {fault}{more}") != self.notice:
             log.warning("%s", notice)
         self.notice = notice
         if found.should_go and self._is_shared():
@@ -138,8 +137,9 @@ class Pace(epoch.Pace):
         elif found.should_go:
             loss = f"lost {found.lost:.0%} of its bytes, and " * bool(found.lost)
             delay = f"delayed each iteration by {found.delay:.2g} s"
-            reason = f"node {name} was left behind: its link {loss}{delay}"
-            self._saving.regroup(name, reason, max(sent[found.rank], 1) / seconds, found.usual)
+            reason = f"{_left_behind(name, others)} link {loss}{delay}"
+            rate = max(sent[found.ranks[0]], 1) / seconds
+            self._saving.regroup(name, reason, rate, found.usual, tuple(others))
 
     def _consider_quiet(self, leader_is_late: bool, is_saving: bool) -> None:
         """If saves never pause, only iterations that wait for them can show a slow leader."""
@@ -153,3 +153,9 @@ class Pace(epoch.Pace):
 
     def _seconds_stepping(self) -> float:
         return sum(self._backend.timer.seconds.get(phase, 0.0) for phase in _STEP)
+
+
+def _left_behind(name: str, others: list[str]) -> str:
+    if others:
+        return f"nodes {', '.join([name, *others])} were left behind: their"
+    return f"node {name} was left behind: its"

@@ -49,7 +49,9 @@ class Sharing:
         self._balance = Balance(backend.local.partition, room.growth) if may_move else None
         self.is_wanted = self._is_agreed = False
 
-    def judge(self, was_wanted: bool, work: Work, seconds: float, left: int) -> bool:
+    def judge(
+        self, was_wanted: bool, work: Work, seconds: float, left: int, is_saving: bool
+    ) -> bool:
         """Collective. Take in an iteration whose sum said that a move `was_wanted`, or didn't.
 
         True after a move.
@@ -57,12 +59,13 @@ class Sharing:
         self._is_agreed |= was_wanted
         if self._balance:
             self._balance.note(seconds, work)
-            self.is_wanted = not self._is_agreed and self._balance.is_due(left)
+            is_free = not (is_saving and self._takes_the_staging)
+            self.is_wanted = is_free and not self._is_agreed and self._balance.is_due(left)
         if not (left > 0 and self._is_agreed and self._engine.wind_down()):
             return False
         self._is_agreed = False
         with self._backend.timer.timed("share"):
-            if counts := self._mesh.share(self._decide(left), _Counts | None):
+            if counts := self._mesh.share(self._decide(left, is_saving), _Counts | None):
                 self._move(self._backend.local.partition.with_counts(*map(np.array, counts)))
         return bool(counts)
 
@@ -70,10 +73,17 @@ class Sharing:
         """Leader: whether a move may spare the team from leaving this node behind."""
         return bool(self._balance and self._balance.would_relieve(rank))
 
-    def _decide(self, left: int) -> _Counts | None:
+    @property
+    def _takes_the_staging(self) -> bool:
+        """Whether a larger share may need the memory that a running save is in."""
+        return (
+            self._room.budget_at(self._room.growth).snapshot < self._backend.store.budget.snapshot
+        )
+
+    def _decide(self, left: int, is_saving: bool) -> _Counts | None:
         """Collective, for the links' rates."""
         backend, rates = self._backend, link_rates(self._mesh)
-        if not self._balance:
+        if not self._balance or (is_saving and self._takes_the_staging):
             return None
         parts = backend.local.arrays.saved(Saves.ONCE, Saves.ALWAYS)
         row = sum(part.values[0].nbytes for part in parts)
@@ -88,6 +98,6 @@ class Sharing:
     def _move(self, partition: Partition) -> None:
         budget = self._room.budget_at(max(partition.growth, 1))
         self._engine.stop()
+        self._saver.limit_snapshots(budget.snapshot)
         with self._previews.moving():
             self._backend.reshare(partition, budget)
-        self._saver.limit_snapshots(budget.snapshot)

@@ -168,7 +168,7 @@ class Saver:
 
     def limit_snapshots(self, size: int) -> None:
         """From the next save on."""
-        self._snapshots.limit = size
+        self._snapshots.resize(size)
 
     @property
     def slow_disks(self) -> list[str]:

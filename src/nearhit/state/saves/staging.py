@@ -101,6 +101,13 @@ class Snapshots:
         self._memory = aligned_buffer(self.limit + _PACKS * _USUAL_PADDING)
         return self._memory
 
+    def resize(self, limit: int) -> None:
+        """A lower limit gives up the memory, once the packs that are in it are gone."""
+        with self._lock:
+            if limit < self.limit:
+                self._memory = memoryview(b"")
+            self.limit = limit
+
     def borrow(self, size: int, padding: int) -> memoryview | None:
         """The `padding` within `size` is not held against the limit."""
         with self._lock:
