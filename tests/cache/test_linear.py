@@ -248,6 +248,34 @@ def test_it_gains_or_steps_aside(useful, cost, told, monkeypatch):
     assert useful or "fresh direction" in stats["stepped_aside"]
 
 
+@pytest.mark.parametrize(
+    ("told", "seconds", "said"),
+    [({"step": 30}, 1, "the step times"), ({"detail": 1e-4}, 1, "too fast"), ({}, 0, "less time")],
+)
+def test_one_warning_says_what_kept_it_from_hitting(told, seconds, said, monkeypatch, caplog):
+    """Each look at the clock takes 5 ms."""
+    ticks = count()
+
+    def timed(x, location):
+        for _ in range(100 * seconds):
+            next(ticks)
+        return normal(x, location)
+
+    monkeypatch.setattr(time, "monotonic", lambda: next(ticks) * 5e-3 * seconds)
+    with connect(cost_rule=True) as cache:
+        solve(cache.linear(timed, **DECLARED | told).many)
+        cache.close()
+    (warning,) = caplog.messages
+    assert said in warning
+
+
+def test_empty_chunks_and_empty_calls_pass():
+    with connect() as cache:
+        operator = cache.linear(lambda x, _: weak(x), **DECLARED)
+        along_a_line(lambda x: operator.many([x, x[:0]]) + operator.many([]))
+        assert share_of_hits(cache) > 0.5
+
+
 @pytest.mark.parametrize("cut", planned.CUTS)
 @pytest.mark.parametrize("solver", ["FISTA", "ISTA"])
 def test_features_at_the_worst_spots_of_a_light_half_keep_their_contrast(cut, solver):

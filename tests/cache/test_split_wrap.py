@@ -19,6 +19,7 @@ FISTA = {"solver": "plain-fista", "detail": COARSE}
 
 @pytest.fixture(autouse=True)
 def patient(monkeypatch):
+    monkeypatch.setattr("nearhit.cache.operator_entries.DEADLINE", 10.0)
     monkeypatch.setattr("nearhit.cache.split.stream.DEADLINE", 10.0)
 
 
@@ -62,6 +63,20 @@ def test_a_wrapped_function_is_reused_over_nodes(truth, options):
     exact = solve(lambda v: np.array(OPERATORS) @ v, data)
     assert distance(np.concatenate(pieces, 1), exact) < 0.01
     assert stats[0]["hits_local"] > 0.03 * stats[0]["lookups"]
+
+
+def test_nodes_that_declare_unlike_steps_and_details_go_by_the_strictest():
+    def hits(declared):
+        def node(group, rows):
+            with connect(tolerance=0.1 + group.rank) as cache:
+                split = cache.split_operator("planes", group, **declared(group.rank))
+                fista(split.wrap(operate), (np.array(OPERATORS) @ TRUTH.real)[:, rows], None)
+                return cache.stats()["hits_local"]
+
+        return set(on_nodes(node))
+
+    unlike = hits(lambda rank: {"step": 1 - rank / 9, "momentum": rank == 2, "detail": 3 + rank})
+    assert unlike == hits(lambda rank: {"step": 1, "momentum": True, "detail": 3}) != {0}
 
 
 def test_repeats_are_told_apart_although_a_node_has_the_same_rows_in_each():

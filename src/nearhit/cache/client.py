@@ -22,7 +22,7 @@ from nearhit.cache.operator_entries import OperatorEntries
 from nearhit.cache.policy.counts import Counts
 from nearhit.cache.policy.declaration import DETAIL, Declaration, declare, positive_number
 from nearhit.cache.split.function import SplitFunction
-from nearhit.cache.split.group import Group, OneNode, least_of_all
+from nearhit.cache.split.group import Group, OneNode
 from nearhit.cache.split.operator import SplitOperator
 from nearhit.cache.store import EntryStore
 from nearhit.cache.turns.lives import Lives
@@ -311,6 +311,9 @@ def _lives(
 def _planned_split(
     context: Context, name: str, lives: Lives, group: Group, *layout: object, **more: object
 ) -> Calls:
-    """Collective. A plan needs to know nothing of the layout."""
-    lives.detail = least_of_all(group, lives.detail, name)
+    """Collective. The nodes must decide alike, so the strictest declaration counts."""
+    own = lives.step, lives.momentum, lives.spread, -lives.detail, -lives.tolerance
+    table = group.allreduce(np.outer(np.arange(group.size) == group.rank, own))
+    lives.step, momentum, lives.spread, detail, tolerance = table.max(0).tolist()
+    lives.momentum, lives.detail, lives.tolerance = bool(momentum), -detail, -tolerance
     return Calls(OperatorEntries(context, Declaration(name)), lives, group.allreduce, group.size)

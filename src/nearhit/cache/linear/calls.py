@@ -1,5 +1,6 @@
 """Answers the calls of a linear operator: by a stored result, or by a miss that aims ahead."""
 
+import logging
 import math
 import threading
 import time
@@ -21,6 +22,8 @@ from nearhit.cache.operator_entries import OperatorEntries, deadline_for
 from nearhit.cache.turns.lives import Course, Lives, Seen
 from nearhit.cache.turns.reaction import LAGS, Reaction
 
+log = logging.getLogger("nearhit.cache")
+
 Compute = Callable[[list[Any], Iterable[np.ndarray]], Iterator[tuple[np.ndarray, float]]]
 """Takes locations and their inputs, and gives each one's result and the seconds that it took."""
 Total = Callable[[np.ndarray], np.ndarray]
@@ -30,6 +33,7 @@ _ORDERS = 3  # differences of a path
 _FAR = 4.0  # times a limit: a location that will need many calls to come under it
 _OPENING = 8  # calls in which any solver's steps are long
 _SHARPNESS = 16  # a sum of such powers over the nodes is close to its largest term
+_FEW = 10  # calls for each hit
 _ADAPTING = 0.1
 _UNSEEN = Seen(*[math.inf] * 5)
 
@@ -70,6 +74,7 @@ class Calls:
         self._handover = Handover(entries, self._places.release)
         self._reaction = Reaction(lives)
         self._first = self._now = (self._context.iterations or range(0)).start
+        self._has_warned = False
         self._has_calls = False  # since `_now` began
         self._unmarked = 0  # times that it has advanced since the last mark
         self._zero = np.zeros(self._context.sketch.size, np.float32)
@@ -100,7 +105,11 @@ class Calls:
             self._unmarked = 0
 
     def finish(self) -> None:
-        self._reaction.finish(self._entries.declared.name)
+        name, counts = self._entries.declared.name, self._entries.counts
+        why, self._has_warned = not self._has_warned and self.stats()["stepped_aside"], True
+        if why and _FEW * counts.hits < counts.lookups + counts.bypassed:
+            log.warning("the operator %s had few hits: %s", name, why)
+        self._reaction.finish(name)
 
     def stats(self) -> dict[str, Any]:
         counts = self._entries.counts
@@ -309,6 +318,11 @@ class Calls:
                 is_hit = call.source is not None
                 is_hopeless = not is_hit and self._is_hopeless(place, now, seen, scale)
                 self._places.count(place, now, seconds + leaving, is_hit, is_hopeless)
+                if not is_hit and place.course.life > 1:
+                    place.hindrance = None
+                elif not is_hit:
+                    why = self._lives.hindrance(place.course, now, seen, scale)
+                    place.hindrance = why or place.hindrance
                 counts.near += seen.distance <= self._lives.radius(scale)
             counts.lookups += len(calls)
             self._entries.count_hits(hits)

@@ -18,6 +18,7 @@ _GRACE = 0.02  # seconds: a loss too small to step aside for
 _LOSS_SHARE = 0.015  # of the compute time, that trials may lose
 _FIRST_COST = 1e-4  # seconds for a call on trial, until they are measured
 _FIRST_RATE = 1e9  # and its bytes a second
+_LEAST_WORTH = 0.5  # of what a miss adds: a quicker function gains nothing even from long lives
 _ADAPTING = 0.1
 _NEVER = 1 << 30  # calls
 
@@ -48,6 +49,8 @@ class Place:
     seconds: float = 0.0  # of its function
     size: float = 0.0  # bytes
     is_charged: bool = False
+    hindrance: str | None = None
+    """Why its last result served one call only."""
 
 
 class Places:
@@ -100,7 +103,7 @@ class Places:
             follows = balance > -self._budget.advance / 2
         else:  # a first call shows what the function takes, and may also make its plans
             cost = TRIAL * self._slowness * _expected_cost(place)
-            follows = cost < (TRIAL * LONGEST) * place.seconds and balance > self._promised
+            follows = not self._is_cheap(place) and balance > self._promised
             self._promised += follows * cost
         self._followed += follows
         self._bypassed += not follows
@@ -139,11 +142,22 @@ class Places:
             self._store.supersede(entry)
         place.result = place.before = place.result_key = None
         place.path, place.jump = [], None
-        place.course.due, place.course.life = 0, 1
+        place.course.due = 0
         place.course.change = place.course.peak = math.inf
 
     def report(self, counts: Counts) -> dict[str, Any]:
-        return self._budget.report(counts, self._is_aside)
+        """The reason for stepping aside is that of the middle location."""
+        report = self._budget.report(counts, self._is_aside)
+        places, cheap = list(self.known.values()), "the function takes less time than reuse would"
+        reasons = sorted(
+            filter(None, [cheap if self._is_cheap(p) else p.hindrance for p in places])
+        )
+        if self._is_aside and 2 * len(reasons) > len(self.known):
+            report["stepped_aside"] = f"at most locations {reasons[len(reasons) // 2]}"
+        return report
+
+    def _is_cheap(self, place: Place) -> bool:
+        return place.seconds <= _LEAST_WORTH * self._slowness * _expected_cost(place)
 
 
 def _expected_cost(place: Place) -> float:

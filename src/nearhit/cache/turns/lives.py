@@ -86,7 +86,7 @@ class Lives:
         self.step, self.momentum, self.detail = step, momentum, detail
         self.is_proven = False
         """Whether the solver has reacted to its hits as one without momentum does."""
-        self._tolerance = tolerance
+        self.tolerance = tolerance
         self._highest = [0.0, 0.0]  # loads under a step of 1, without momentum and with it
         self._is_spread_told, self.spread = spread is not None, spread or 1.0
         """The number of values whose errors may meet in one value of the unknown."""
@@ -97,12 +97,12 @@ class Lives:
             self.spread = max(self.spread, count)
 
     def radius(self, scale: float) -> float:
-        return accepted_distance(self._tolerance * scale, scale)
+        return accepted_distance(self.tolerance * scale, scale)
 
     def hits(self, course: Course, now: int, seen: Seen, scale: float) -> bool:
         """Whether the stored result serves call `now`. `scale` is the inputs' typical norm."""
-        is_calm = seen.bend <= _RINGING * seen.step
-        if not is_calm and course.life > 1 and now >= max(course.cut_at, _SETTLED):
+        rings = math.inf > seen.bend > _RINGING * seen.step
+        if rings and course.life > 1 and now >= max(course.cut_at, _SETTLED):
             course.longest, course.cut_at = course.life - 1, now + 2 * course.life
         is_on_path = seen.bend <= _BREAK * course.pace
         return is_on_path and now < course.due and seen.distance <= self.radius(scale)
@@ -148,6 +148,25 @@ class Lives:
     def highest_load(self) -> float:
         """On the limits, of any life so far, by today's `step` and `momentum`."""
         return self.step * self._highest[self.momentum]
+
+    def hindrance(self, course: Course, now: int, seen: Seen, scale: float) -> str | None:
+        """For the user: what has kept a miss from a longer life, if that is known."""
+        if not (math.isfinite(seen.step + course.peak) and self.radius(scale) > 0):
+            return None
+        if seen.step > 2 * self.radius(scale) or course.longest == 1:
+            return "the inputs jump or ring, as if a fresh direction were transformed each time"
+        if self.is_stiff(course):
+            return (
+                f"the step times the function's norm is too large, at {self.step * course.gain:.2f}"
+            )
+        excess = max(
+            self.load(course, now, seen, scale, 2), self.haste(seen) if seen.speed < math.inf else 0
+        )
+        return (
+            f"the solve moves too fast for its `detail=`, by about {excess:.2g} times"
+            if excess > 1
+            else None
+        )
 
     def is_stiff(self, course: Course) -> bool:
         """Whether the location can never hold a result."""
