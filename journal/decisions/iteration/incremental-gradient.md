@@ -65,3 +65,15 @@ Milliseconds at 1024²×256 and 271 planes on 32 EPYC cores, as 8 processes of 4
 One whole job each took 45.6 s, against 44.7 with `--no-cache`. **So by itself this form gains nothing there.** What it buys is a convolution that needs few bits.
 
 Lines that are an odd number of cache lines apart changed no pass by over 5% on the EPYC. On a Xeon they took a fifth off the forward pass of half floats, so those arrays have them.
+
+[TV's seams](seams.md) then took the three passes to 152 ms, against 175. With a work array of 16 bits for changes the planes take 177 ms, against 242.
+
+## Narrower still
+
+| Idea | Bytes saved | Result |
+|---|---|---|
+| The gradient in 16 bits, with a unit for every 128 values | 6 | Emulated. Local changes rose up to twentyfold. A placed feature changed by 12%, and one beside beads without TV by 38% |
+| The last two volumes in the state's arrays, in turn, so that TV writes no `ahead` (`experiments/iteration/two_volumes.patch`) | 4 | The same bits. TV took 89 ms for 97, but every refresh and save needs a pass of 40 ms that makes `ahead`. That leaves 1% of a job, for a state that is seldom what its names say |
+| Hits on top | | Not built. By count a ledger of 4 bytes a value costs 40 ms in an iteration whose rests save 88, and keys cost 15 ms in every one. That is a loss unless a third of the iterations have full turns |
+
+The second also showed that GCC fuses a product with its sum in some copies of a loop and not in others. The first step's bits matched, so only a test of two steps found it.

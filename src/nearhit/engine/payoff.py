@@ -16,7 +16,7 @@ from nearhit.lamino.solver.survey import DEFAULT_TV_WEIGHT, Survey
 ALWAYS_CACHE_VARIABLE = "NEARHIT_ALWAYS_CACHE"
 """For tests, whose small scans stand in for large ones."""
 _LEAST_WIDTH = 320
-"""On a narrower grid with fewer voxels, planning an iteration takes longer than its hits save."""
+"""On a narrower grid with fewer voxels, the cache saves too little to be worth its errors."""
 _LEAST_WIDTH_OVER_SOCKETS = 256
 _USUAL_SLICES = 64
 _MOST_STIFF = 0.5
@@ -62,7 +62,7 @@ def gains_from_increments(problem: Problem, survey: Survey) -> bool:
     g = problem.geometry
     share = error_limits.share_of_detail(g, survey, _USUAL_ITERATIONS, DEFAULT_TV_WEIGHT)
     is_thick = stiff_planes(g) <= _MOST_STIFF * g.convolved_planes
-    return is_thick and share >= _LEAST_EVENNESS and not g.offset_scan
+    return is_thick and share >= _LEAST_EVENNESS and not g.offset_scan and bool(problem.tolerance)
 
 
 def _may_pay(problem: Problem, survey: Survey, route: Route) -> bool:

@@ -34,6 +34,7 @@ _TILE_AREA = 22 << 10  # z by x; what the wavefront carries for this many voxels
 _USUAL_DEPTH = 16
 _LEAST_DEPTH = 8
 _LEAST_SLAB = 32  # rows
+_TILES_PER_THREAD = 3  # so that others can make up for a slow one
 _LEAST_VOXELS = 1 << 16  # in a task
 _USUAL_VOXELS = 1 << 19  # so that a thin band takes few calls, each of which waits for the GIL
 
@@ -147,12 +148,13 @@ class Prox:
         return sum(change), sum(size)
 
     def _slabs(self, rows: slice) -> list[slice]:
-        """With more threads than tiles of the usual depth, the rows are cut too.
+        """With too few tiles of the usual depth for the threads, the rows are cut too.
 
         That costs three rows a slab, where thinner tiles would cost a seam each.
         """
         threads, nz = self._threads(length(rows)), self._state.shape[1]
-        most = max(min(threads * _USUAL_DEPTH // nz, length(rows) // _LEAST_SLAB), 1)
+        wanted = _TILES_PER_THREAD * threads * _USUAL_DEPTH // nz
+        most = max(min(wanted, length(rows) // _LEAST_SLAB), 1)
         count = max(each for each in range(1, most + 1) if threads % each == 0)
         return [shifted(part, rows.start) for part in split(length(rows), count)]
 
