@@ -199,7 +199,7 @@ def loss_in_output(run):
     """half way through the writing, on the same link"""
     slow_command(run)
     run.until("writing")
-    time.sleep(run.arguments.size**3 * 8 / 100e6 / 2)
+    time.sleep(run.arguments.size**3 / 4 * 15 / 100e6 / 2)  # at 15 bits a voxel
     run.lose()
 
 
