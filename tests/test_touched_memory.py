@@ -1,5 +1,7 @@
 """The reserve of pages that a worker touches ahead of its job."""
 
+import threading
+
 import numpy as np
 import psutil
 import pytest
@@ -35,6 +37,14 @@ def test_arrays_take_touched_pages_and_free_them(grown):
     row = second[-1]
     del first, second
     assert 90 < grown() < 120 and (row == 2).all()
+
+
+def test_a_reserve_that_nobody_takes_goes_back(monkeypatch):
+    monkeypatch.setattr(touched_memory, "_LONGEST_SECONDS", 0)
+    touched_memory.fill(256 * MIB, 2)
+    wait_for(lambda: not any(isinstance(t, threading.Timer) for t in threading.enumerate()), "it")
+    assert touched_memory.take(16 * MIB) is None
+    touched_memory.release()
 
 
 def test_an_array_that_the_reserve_cannot_hold_gets_memory_of_its_own(grown):

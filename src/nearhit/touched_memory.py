@@ -14,6 +14,8 @@ from nearhit.libc import HUGE_PAGE, advise, populate
 
 _LEAST_TAKEN_BYTES = 8 << 20
 """Smaller buffers come and go, and would only use the reserve up."""
+_LONGEST_SECONDS = 120.0
+"""A worker may never get its work, as a spare doesn't, and no queue counts what it holds."""
 
 
 class _Reserve:
@@ -27,12 +29,15 @@ class _Reserve:
         self._taken = self._touched = -self._address % HUGE_PAGE
         self._end = self._taken + size - size % HUGE_PAGE
         self._lock, self._touchers = threading.Lock(), list[threading.Thread]()
+        self._expiry = threading.Timer(_LONGEST_SECONDS, self.close)
+        self._expiry.daemon = True
 
     def start(self, threads: int) -> None:
         for _ in range(threads):
             toucher = threading.Thread(target=self._touch, name="first touch", daemon=True)
             toucher.start()
             self._touchers.append(toucher)
+        self._expiry.start()
 
     def take(self, size: int) -> memoryview | None:
         whole = size + -size % HUGE_PAGE
@@ -46,6 +51,7 @@ class _Reserve:
         return memoryview(memory).cast("B")
 
     def close(self) -> None:
+        self._expiry.cancel()
         with self._lock:
             end, self._end = self._end, self._taken
         for toucher in self._touchers:

@@ -6,10 +6,19 @@ release: 0.6.0
 # Redoing only what was lost
 
 A stress test by an independent model found three failures that cost far more than they must, on machines that share no files with the command.
+`python -m benchmarks.state.failures` has them. These are single runs on four imitation machines of one busy core, with 100 Mbit/s at the command in the first three rows:
+
+| Case | Before | Now |
+|---|---|---|
+| 512²×128 and 30 iterations, undisturbed: seconds to the first save | 15 | 14 |
+| The same, with a node lost just before it. 5 s go on noticing that | 30 | 23, so 30% of the set-up is repeated |
+| A node lost in the output of that cached job, which had not saved its last iteration: seconds more | 27 | 26. **No gain:** it solves again from its last save, and writes every row |
+| 256²×64, etcd paused from iteration 20 on: seconds until the volume has its name, and until the command ends | | 16 and 17, of which the solve took 4 |
+| The same with a node lost: seconds from etcd's return to the next iteration | | 2.1 |
 
 ## A node that is lost in the set-up
 
-The survivors fetched the whole scan again. A worker now holds its frames until its second save begins, by when the first has the data term.
+The survivors fetched the whole scan again. A worker now holds its frames until the job has its first save.
 
 Holding them is not enough, since every share moves when the team shrinks: a survivor would keep half to three quarters of its new one. Giving the lost node's views to the others, in pieces,
 would need spectra in several spans for each node. So the shares stay ranges, and **the nodes hand frames to each other** over their own links. Only the lost node's cross the command's again.

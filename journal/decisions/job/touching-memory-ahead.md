@@ -28,7 +28,7 @@ A second job on the same machines was as slow, so the host also takes freed page
 | **A reserve from the invitation on** | The command already invites idle workers to its screening. It now says how much memory the job is likely to take |
 
 `touched_memory.py` is one mapping, from which `aligned_buffer` carves large buffers. Each is freed by itself. What is left goes back at the end of the set-up, at once if the job's budget is tight,
-and when the command ends without a job. The reserve is at most half of the node's free memory, and a node with `--memory` has none.
+when the command ends without a job, and after two minutes in any case, since a worker may end up as a spare. The reserve is at most half of the node's free memory, and a node with `--memory` has none.
 
 Half the cores have 18 core-seconds before the set-up begins, which at that rate is about 6 GB. That is reckoned: no machine here has such slow pages.
 

@@ -87,14 +87,15 @@ class _Command:
     def find(self) -> Found:
         """The stored job that this command asks for, or else a new one."""
         scan, new, options, laps = self._scan, self._new, self._options, self._laps
-        if self._launch.is_new or not (scan.is_large or may_resume(options)):
+        memory = likely_memory(scan, options)
+        is_large = scan.is_large or memory >= LARGE_JOB_BYTES
+        if self._launch.is_new or not (is_large or may_resume(options)):
             new.begin()  # while the nodes start, and in the same pass as a small scan's digest
         with new.refusal_first():
             self._cluster = cluster = self._launch.ready()
             reaching.check_releases(cluster)
             laps.end("nodes")
-            memory = likely_memory(scan, options)
-            if scan.is_large or memory >= LARGE_JOB_BYTES:
+            if is_large:
                 early = EarlyReading(cluster, scan, self._stamp.text, options.nodes, memory)
                 new.early_reading = self._stack.enter_context(closing(early))
             with self._stamp.unchanged():

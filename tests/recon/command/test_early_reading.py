@@ -19,6 +19,7 @@ from nearhit.checks.screening.sweep import joined, read_here
 from nearhit.cluster.handle import Cluster
 from nearhit.cluster.jobs import Invitation
 from nearhit.cluster.membership.member import Member
+from nearhit.recon import driver
 from nearhit.recon.command import early_reading, new_job, serving
 from nearhit.recon.job import relay_messages
 from nearhit.recon.job.early_frames import Offer
@@ -179,6 +180,24 @@ def machines(request, tmp_path):
             stack.callback(node.terminate)
         wait_for(lambda: sum(node.up for node in cluster.members()) == 3, "three nodes")
         yield folder, is_blind
+
+
+def test_a_large_recipes_nodes_are_invited_only_to_touch_memory(tmp_path, machines, monkeypatch):
+    (recipe := tmp_path / "scan.json").write_text('{"phantom": "chip", "size": 64}')
+    monkeypatch.setattr(driver, "LARGE_JOB_BYTES", 0)
+    monkeypatch.setattr(early_reading, "_SOLVE_VOXEL_BYTES", 2000)
+    monkeypatch.setattr(early_reading.EarlyReading, "_send", lambda *_: pytest.fail("sent"))
+    serve, make, invited = early_reading.EarlyReading._serve, new_job.make_job, []
+    monkeypatch.setattr(
+        early_reading.EarlyReading, "_serve", lambda *given: (invited.append(1), serve(*given))
+    )
+    monkeypatch.setattr(
+        new_job, "make_job", lambda *given: wait_for(lambda: invited[2:], "all") and make(*given)
+    )
+    options = {"lamino_angle": TILT, "slices": 16, "iterations": 5, "no_cache": True}
+    nearhit.reconstruct(recipe, out=tmp_path / "helped.h5", cluster=machines[0], **options)
+    nearhit.reconstruct(recipe, out=tmp_path / "alone.h5", nodes=1, **options)
+    np.testing.assert_array_equal(read(tmp_path / "helped.h5"), read(tmp_path / "alone.h5"))
 
 
 def test_a_job_gets_the_same_volume_from_early_frames_or_figures(

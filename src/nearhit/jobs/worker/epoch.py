@@ -136,6 +136,10 @@ class BaseEpoch(ABC):
     def _on_iteration(self) -> None:
         return None
 
+    def _release_inputs(self) -> None:
+        """After each iteration, once no later epoch would begin from the job's inputs."""
+        return None
+
     def _on_beat(self) -> None:
         """The leader's, on a thread of its own, while the registry answers."""
         return None
@@ -175,7 +179,9 @@ class BaseEpoch(ABC):
             self._recent_seconds.append(seconds := time.perf_counter() - began)
             self._progress.iteration = iteration = solver.iteration
             self._saving.follow(self._orders.settings.save_every, int(agreed[3]))
-            pace.judge(agreed[4:], seconds, last - iteration)
+            pace.judge(agreed[5:], seconds, last - iteration)
+            if not agreed[4]:
+                self._release_inputs()
             self._on_iteration()
             if (order := Order(int(agreed[0]))) == Order.DATA:
                 self._save(0, order, at_start, pool)
@@ -218,7 +224,8 @@ class BaseEpoch(ABC):
         return False
 
     def _vote(self, pace: Pace) -> list[float]:
-        """What to save, whether to stop or to wait for saves, the copies, and who was slow."""
+        """What to save, whether to stop or to wait for saves, the copies, whether a first save is
+        still to come, and who was slow."""
         iteration, told = self._solver.iteration, self._leads and self._orders.suspend
         with self._timed("agree"):
             order = self._saving.decide(iteration, told) if self._leads else Order.NONE
@@ -226,7 +233,8 @@ class BaseEpoch(ABC):
         is_last = iteration >= self._solver.last_iteration
         stop = told and not is_last and (bool(order) or not self._saving.can_save)
         copies = self._leads * (self._orders.settings.copies or 0)
-        return [order, stop, pace.wants_quiet, copies, *pace.measure()]
+        is_unsaved = self._leads and self._saving.can_save and not self._saving.saved
+        return [order, stop, pace.wants_quiet, copies, is_unsaved, *pace.measure()]
 
     def _save(self, iteration: int, order: Order, notes: bytes, pool: Executor) -> None:
         with self._timed("stage"):

@@ -2,7 +2,8 @@
 
 Nodes that see the scan measure the frames that they will read anyway, and so have them in their
 page cache. The others are sent those frames while the command screens. The command waits for no
-node: it measures whatever has not been answered, and it alone judges.
+node: it measures whatever has not been answered, and it alone judges. All of them
+touch the job's memory meanwhile.
 """
 
 import math
@@ -108,7 +109,7 @@ class EarlyReading:
                 threading.Thread(target=_invite, args=arguments, daemon=True).start()
 
     def _measure(self, sweep: Sweep, order: Callable[[], SweepOrder]) -> list[Figures]:
-        if not self._server:
+        if not (self._server and self._scan.is_large):
             return read_here(sweep, order)
         now = _Round(order(), sweep.pieces)
 
@@ -138,9 +139,10 @@ class EarlyReading:
         if (name := link.receive(str)[0]) not in self._to_measure:
             return
         link.send(self._offer)
-        if (reply := link.receive(Reply)[0]).sees_the_scan:
+        reply, stack = link.receive(Reply)[0], self._scan.projections.stack
+        if reply.sees_the_scan:
             self._have_measured(link, self._to_measure[name])
-        elif (self._scan.projections.stack.decoded_together or (1, 1))[0] == 1:
+        elif self._scan.is_large and (stack.decoded_together or (1, 1))[0] == 1:
             with suppress(NearhitError):  # screening meets the same frame
                 self._send(link, self._to_read[name], reply.room)
         with self._changed:  # until then the node keeps what it has made ready

@@ -3,7 +3,7 @@
 import os
 import time
 from collections.abc import Callable
-from concurrent.futures import Executor, Future, ThreadPoolExecutor
+from concurrent.futures import Future, ThreadPoolExecutor
 from contextlib import AbstractContextManager, ExitStack, closing, suppress
 from functools import partial
 from operator import call
@@ -87,7 +87,6 @@ class Epoch(BaseEpoch):
     def __init__(self, seat: Seat, spec: JobSpec) -> None:
         cluster, job, record, team, mesh, _, held = seat
         self._held = held if isinstance(held, HeldFrames) else HeldFrames()
-        self._saves_begun = 0
         job_records, node = JobRecords(cluster.registry, job), team.members[mesh.rank]
         self._files = Files(spec, job_records, cluster.secret, mesh, node)
         self._inputs = Inputs(spec, self._files.commands, mesh, team.members, self._held)
@@ -308,12 +307,8 @@ class Epoch(BaseEpoch):
         pace = self._pace if self._progress.state == "solving" else None
         return self._stalls.notice or (pace.notice if pace else "")
 
-    def _save(self, iteration: int, order: Order, notes: bytes, pool: Executor) -> None:
-        """One save runs at a time, so the frames are of no use once a second begins."""
-        self._saves_begun += 1
-        if self._saves_begun > 1:
-            self._held.drop()
-        super()._save(iteration, order, notes, pool)
+    def _release_inputs(self) -> None:
+        self._held.drop()
 
     def _before_saving(self) -> None:
         self._backend.arrays()  # which fetches them from a GPU, and makes postponed steps
