@@ -129,3 +129,7 @@ Three things made it slower than 0.5.0:
 Hits began only in iteration 29, and the first 29 iterations took half of the time. So the bytes of the early iterations matter more than further hits.
 
 These runs came before hits were [kept to the middle of a solve](../reuse/turns.md), which halves them. That rule has not run between machines.
+
+## The slab, with a third of the bytes
+
+**The question:** with the new codes, shares by speed, fewer saves and shorter ends, what sets the slab's pace on 16 real machines? One machine shows neither their links' cost nor their changing speeds.
