@@ -3,6 +3,8 @@
 `benchmarks/reuse/faint_features.py` has hundreds of such scans.
 """
 
+from types import SimpleNamespace
+
 import numpy as np
 import pytest
 
@@ -14,6 +16,7 @@ from nearhit.engine.density import high_density
 from nearhit.engine.error_limits import gate
 from nearhit.engine.payoff import ALWAYS_CACHE_VARIABLE
 from nearhit.scans.volumes.drift import CONTRAST_LIMIT, SAMPLE_DRIFT_LIMIT, measure_drift
+from nearhit.team.alone import Alone
 from tests.engine.team import on_team
 
 pytestmark = pytest.mark.usefixtures("one_blas_thread")
@@ -126,7 +129,17 @@ def test_the_high_density_is_the_volumes_99th_percentile_rounded_down():
     with one_node(trial.problem(None), trial.survey, trial.data_term) as engine:
         engine.run()
         found = high_density(engine.backend, engine.team, trial.geometry)
-    assert 0.85 < found / np.quantile(trial.exact, 0.99) < 1.02
+    assert 0.8 < found / np.quantile(trial.exact, 0.99) < 1
+
+
+@pytest.mark.parametrize("axis", range(3))
+def test_no_dense_wall_of_under_a_percent_passes_for_the_high_density(axis):
+    geometry = SimpleNamespace(nz=256, crop=slice(0, 256))
+    for place in range(0, 256, 8):
+        wall = np.where(np.arange(256) // 2 == place // 2, 14, 1).astype(np.float32)
+        volume = np.broadcast_to(np.moveaxis(wall[:, None, None], 0, axis), (256, 256, 256))
+        backend = SimpleNamespace(sample=lambda at, v=volume: map(v.__getitem__, at.items()))
+        assert high_density(backend, Alone(), geometry) == 1
 
 
 def test_a_plain_crop_of_a_sample_with_dense_grains_keeps_the_limit_by_itself():

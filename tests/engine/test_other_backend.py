@@ -35,8 +35,8 @@ class PlainBackend:
         self.trial, self.timer = trial, PhaseTimer()
         self.lipschitz = trial.operator.planes.lipschitz
 
-    def sample(self, rows, heights):
-        return (self.passes.x[row, heights] for row in rows)
+    def sample(self, heights):
+        return (self.passes.x[line] for line in heights.items())
 
     def exact(self, solve, step):
         self.passes = Exact(self.trial, step)

@@ -64,3 +64,8 @@ The worst spots lie where the exact solve is still moving: at the deep pocket's,
 
 At 128 pixels, ordinary families now get 4 to 15% of hits, and some none. Bead plates get none, and keep the last bit's local change of 3 to 5.
 The budget is a bound by experience: the largest scans tried have 512 pixels.
+
+## A percentile is a cliff
+
+The density was first taken from 64 rows at 64 heights. An independent tester, a model, laid a dense wall of 0.6% of the volume on sampled rows. It gave 12 times the true percentile, and a feature changed by 17%.
+Now every row gives lines at heights of its own, and the quantile is the 98.5th.

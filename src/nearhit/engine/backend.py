@@ -164,8 +164,8 @@ class Backend(Protocol):
     def reset(self, start: Start | None) -> None:
         """Set every state to zero, or to this node's rows of `start`."""
 
-    def sample(self, rows: np.ndarray, heights: np.ndarray) -> Iterator[np.ndarray]:
-        """Those lines of the first volume that this node holds. Not collective."""
+    def sample(self, heights: dict[int, np.ndarray]) -> Iterator[np.ndarray]:
+        """The first volume's lines at each row's `heights`, if it holds that row."""
 
     def measure_norm(self) -> float:
         """The normal operator's true norm. This may overwrite the states."""

@@ -31,10 +31,10 @@ class CpuBackend(HostBackend):
             fista.catch_up()
         return super().arrays()
 
-    def sample(self, rows: np.ndarray, heights: np.ndarray) -> Iterator[np.ndarray]:
+    def sample(self, heights: dict[int, np.ndarray]) -> Iterator[np.ndarray]:
         for fista in self._solves:
             fista.catch_up()
-        return super().sample(rows, heights)
+        return super().sample(heights)
 
     def exact(self, solve: int, step: Step) -> Exact:
         return Exact(self._stepper(solve, step), self.store.is_on_disk and len(self.states) == 1)

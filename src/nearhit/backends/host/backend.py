@@ -126,10 +126,10 @@ class HostBackend(Backend):
                 lines = volume[row, heights]
             yield lines
 
-    def sample(self, rows: np.ndarray, heights: np.ndarray) -> Iterator[np.ndarray]:
+    def sample(self, heights: dict[int, np.ndarray]) -> Iterator[np.ndarray]:
         mine = self.local.rows
-        held = rows[(rows >= mine.start) & (rows < mine.stop)] - mine.start
-        return self.peek(held.tolist(), heights)
+        for row in heights.keys() & range(mine.start, mine.stop):
+            yield from self.peek([row - mine.start], heights[row])
 
     def gridder(self, operator: Planes) -> Gridder:
         """What does that operator's work in the set-up."""
