@@ -44,6 +44,11 @@ def plate(kind: str, seed: int) -> Case:
 
 
 def on_route(trial: Trial, route: str, cores: int = 1) -> Outcome:
+    return trial.judge(*solve_on_route(trial, route, cores), seconds=0)
+
+
+def solve_on_route(trial: Trial, route: str, cores: int = 1) -> tuple[np.ndarray, float]:
+    """The cached volume, and its share of hits."""
     problem, memory = trial.problem(auto=route == "incremental"), None
     if route == "offloaded":
         memory = MemoryNeeds.of(trial.geometry, 1, cores).least_memory
@@ -55,7 +60,7 @@ def on_route(trial: Trial, route: str, cores: int = 1) -> Outcome:
                 engine.stop()
 
         hits = engine.run(lose_entries).hit_rate
-        return trial.judge(trial.output(engine.backend.volumes[0]), hits, 0)
+        return trial.output(engine.backend.volumes[0]), hits
 
 
 def measure(routes: list[str], cores: int, case: Case) -> list[Outcome]:

@@ -183,7 +183,27 @@ def _wires(case: Case, disc: phantoms.Phantom) -> phantoms.Phantom:
     return replace(disc, shapes=np.concatenate(parts), faint=faint)
 
 
+def _well(case: Case, disc: phantoms.Phantom) -> phantoms.Phantom:
+    """A round pocket with `contrast` of its plate's density. Its rim focuses errors on the axis."""
+    pocket = disc.shapes[:1].copy()
+    pocket[0, projector.HALF][:2] *= np.random.default_rng([case.seed, 9]).uniform(0.3, 0.8)
+    pocket[0, projector.DENSITY] *= case.contrast - 1
+    return replace(disc, shapes=np.concatenate([disc.shapes[:1], pocket]), faint=np.empty((0, 4)))
+
+
+def _wall(case: Case, disc: phantoms.Phantom) -> phantoms.Phantom:
+    """A plain plate with one `bright` wall along x, which fills just under 1% of the volume."""
+    y = np.rint(np.random.default_rng([case.seed, 10]).uniform(-0.4, 0.4) * disc.radius)
+    half = [0.9 * disc.radius, 0.004 * case.size, disc.thickness / 2]
+    density = case.bright * disc.shapes[0, projector.DENSITY]
+    wall = projector.shapes(projector.Kind.BOX, [0, y + 0.5, 0], half, density)
+    shapes = np.concatenate([disc.shapes[:1], wall])
+    shapes[:, projector.DENSITY] *= 3 / case.bright
+    return replace(disc, shapes=shapes, faint=np.empty((0, 4)))
+
+
 _OWN_FEATURES = {"beads": _beads, "halves": _halves, "pocket": _pocket, "wires": _wires}
+_OWN_FEATURES |= {"well": _well, "wall": _wall}
 _OWN_FEATURES |= dict.fromkeys(HIDDEN_SAMPLES, _hidden)
 
 
