@@ -21,7 +21,6 @@ from nearhit.cache.operator_entries import HANDING_OVER
 
 X = np.linspace(1, 2, 600)
 ONE_MORE = 1e-6
-ONE_PASS = pytest.mark.xfail(strict=True, raises=AssertionError, reason="a key is one whole pass")
 
 
 @pytest.fixture
@@ -205,7 +204,7 @@ def test_a_lookup_that_loses_its_core_as_it_returns_is_a_miss(cache, clock):
     assert result is None or time.monotonic() <= DEADLINE
 
 
-@pytest.mark.parametrize("size", [1 << 20, pytest.param(128 << 20, marks=ONE_PASS)])
+@pytest.mark.parametrize("size", [1 << 20, 128 << 20])
 def test_a_miss_is_prompt_too(cache, clock, monkeypatch, size):
     """On a clock that only keying moves, at 15 GB/s."""
 
@@ -216,7 +215,19 @@ def test_a_miss_is_prompt_too(cache, clock, monkeypatch, size):
     of = Sketch.of
     monkeypatch.setattr(Sketch, "of", keyed)
     assert cache.operator("f").lookup(np.ones(size // 8)) is None
-    assert 0 < time.monotonic() <= DEADLINE
+    assert time.monotonic() <= DEADLINE and (time.monotonic() > 0) == (size < 1 << 26)
+
+
+def test_misses_become_prompt_on_a_machine_that_keys_slowly(cache, clock, monkeypatch):
+    def keyed(sketch, x):
+        clock[...] += x.nbytes / 2e9
+        return of(sketch, x)
+
+    of, operator, x = Sketch.of, cache.operator("f"), np.ones(2 << 20)
+    monkeypatch.setattr(Sketch, "of", keyed)
+    monkeypatch.setattr(time, "thread_time", clock.item)
+    times = [time.monotonic() for _ in range(20) if operator.lookup(x) is None]
+    assert times[0] > DEADLINE and times[-1] == times[10]
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="nothing can end a wait for a core")

@@ -10,6 +10,7 @@ import pytest
 import nearhit
 from benchmarks.reuse import details, planned
 from nearhit.cache.keys.key import Sketch
+from nearhit.cache.operator_entries import OperatorEntries
 from nearhit.cache.turns.lives import LONGEST
 from tests.cache.chunks import CHUNKS, DECLARED, ITERATIONS, SIZE, TRUTH, exactly, normal, solve
 from tests.cache.solvers import COARSE, drift
@@ -163,6 +164,19 @@ def test_a_late_result_is_a_miss(monkeypatch):
         assert cache.stats()["hits_local"] == hits and cache.stats()["late"] == 1
 
 
+def test_a_location_whose_results_keep_getting_lost_seldom_aims_ahead(monkeypatch):
+    with connect() as cache:
+        operator, put = cache.linear(weak, **DECLARED), OperatorEntries.put
+
+        def only_inputs(entries, scope, key, y, metadata):
+            return put(entries, scope, key, y, metadata) if y.std() > 0.1 else None
+
+        along_a_line(operator, 9)
+        monkeypatch.setattr(OperatorEntries, "put", only_inputs)
+        inputs = [START + np.float32(1e-3 * i) * HEADING for i in range(9, 80)]
+        assert sum(not np.array_equal(operator(x), weak(x)) for x in inputs) < 10
+
+
 def test_after_an_error_in_the_function_no_old_result_passes_for_the_new():
     failures = []
 
@@ -250,7 +264,11 @@ def test_it_gains_or_steps_aside(useful, cost, told, monkeypatch):
 
 @pytest.mark.parametrize(
     ("told", "seconds", "said"),
-    [({"step": 30}, 1, "the step times"), ({"detail": 1e-4}, 1, "too fast"), ({}, 0, "less time")],
+    [
+        ({"step": 30}, 1, "the step times"),
+        ({"detail": 1e-4}, 1, "times too fast"),
+        ({}, 0, "less time"),
+    ],
 )
 def test_one_warning_says_what_kept_it_from_hitting(told, seconds, said, monkeypatch, caplog):
     """Each look at the clock takes 5 ms."""

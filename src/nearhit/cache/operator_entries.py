@@ -19,6 +19,7 @@ from nearhit.cache.store import Draft
 from nearhit.cache.values import axis_order, read_only
 
 _SCOPES_KEPT = 2048  # clearing more than this would be a noticeable pause
+_FASTEST_KEYING = 15e9  # bytes a second
 _SPREAD = MARGIN * 0.1  # for the usual tolerance, since all of a job's clients need the same grid
 
 HANDING_OVER = 0.0005
@@ -54,6 +55,7 @@ class OperatorEntries:
             accepts=describes_payload,
         )
         self.counts = Counts()
+        self.keying_rate = _FASTEST_KEYING
         self.lock = threading.Lock()  # of the tally
         self._scopes: dict[tuple[object, ...], bytes] = {}
 

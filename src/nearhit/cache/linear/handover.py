@@ -88,6 +88,7 @@ class Handover:
             and len(note.keys) > 1
             and all(len(key) == size for key in (*note.keys, *(e.key_bytes for e in entries)))
             and 1 <= min(course.life, course.longest) <= max(course.life, course.longest) <= LONGEST
+            and course.losses >= 0
             and course.due < now + LONGEST
             and 0 <= note.seconds < math.inf
             and all(e.scope == place.scope and e.is_intact() for e in entries)

@@ -11,7 +11,7 @@ from nearhit.cache.context import Context
 from nearhit.cache.local.entry import Entry
 from nearhit.cache.policy.budget import SHORT_SOLVE, TRIAL, LossBudget, ProbeSchedule
 from nearhit.cache.policy.counts import Counts
-from nearhit.cache.turns.lives import LONGEST, Course
+from nearhit.cache.turns.lives import LONGEST, Course, Hindrance
 
 _PLACE = 24 << 10  # bytes of keys and records that one takes
 _GRACE = 0.02  # seconds: a loss too small to step aside for
@@ -49,7 +49,7 @@ class Place:
     seconds: float = 0.0  # of its function
     size: float = 0.0  # bytes
     is_charged: bool = False
-    hindrance: str | None = None
+    hindrance: Hindrance | None = None
     """Why its last result served one call only."""
 
 
@@ -148,12 +148,16 @@ class Places:
     def report(self, counts: Counts) -> dict[str, Any]:
         """The reason for stepping aside is that of the middle location."""
         report = self._budget.report(counts, self._is_aside)
-        places, cheap = list(self.known.values()), "the function takes less time than reuse would"
+        places, cheap = (
+            list(self.known.values()),
+            ("the function takes less time than reuse would", 0.0),
+        )
         reasons = sorted(
             filter(None, [cheap if self._is_cheap(p) else p.hindrance for p in places])
         )
         if self._is_aside and 2 * len(reasons) > len(self.known):
-            report["stepped_aside"] = f"at most locations {reasons[len(reasons) // 2]}"
+            reason, figure = reasons[len(reasons) // 2]
+            report["stepped_aside"] = "at most locations " + reason.format(figure)
         return report
 
     def _is_cheap(self, place: Place) -> bool:

@@ -76,7 +76,7 @@ class Direct:
         """The result or None, the hit, and when it is due."""
         deadline = deadline_for(started)
         near: list[Entry] = []
-        if x := Input.of(request, self._entries):
+        if x := Input.in_time(request, self._entries):
             asked = _Asked.of(x)
             if not (near := self._earlier_answer(asked)):
                 near = self._store.find(*self._narrowed(asked), self._wanted, deadline, self._usage)
@@ -243,7 +243,7 @@ class Direct:
             request = RawInput.of(each, location, scale)
             if asked and not clock.can_take_on(request.size + _LEAST_INPUT * len(asked)):
                 break
-            x = Input.of(request, self._entries)
+            x = Input.in_time(request, self._entries)
             asked.append(_Asked.of(x) if x else None)
         return asked
 

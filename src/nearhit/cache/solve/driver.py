@@ -71,7 +71,7 @@ class Driver:
     def ask(
         self, entered: float, place: Location, request: RawInput, copy: bool, insist: bool = False
     ) -> Hit | Miss | None:
-        """Look up an admitted call that began at `entered`. None if its input is not finite.
+        """Look up an admitted call that began at `entered`. None if its input gets no key.
 
         Follow a hit with `count`, and then with the last look at the clock. With `insist`, the
         repeat of a near hit is read however late it is.
@@ -82,7 +82,7 @@ class Driver:
                 self.admission.time_round(started)
         if request.whole_identity:  # here, so that it counts as the cache's time
             request.identity = request.whole_identity()
-        if (x := Input.of(request, self._entries)) is None:
+        if (x := Input.in_time(request, self._entries)) is None:
             self.pass_by()
             return None
         outcome = self._look_up(place, x, deadline_for(entered), copy, insist)

@@ -1,6 +1,7 @@
 """A call's input as the cache sees it: its scope, its key, and on demand its digest."""
 
 import math
+import time
 from collections.abc import Callable, Hashable
 from dataclasses import dataclass, replace
 
@@ -9,8 +10,11 @@ import numpy as np
 from nearhit.cache.identity import modes_identity, name_of
 from nearhit.cache.keys.key import Encoded, Sketch, as_floats, fingerprint, is_in_range
 from nearhit.cache.keys.scope import digest
-from nearhit.cache.operator_entries import OperatorEntries
+from nearhit.cache.operator_entries import OperatorEntries, deadline_for
 from nearhit.cache.values import as_array, in_memory_order, take_apart
+
+_LARGE = 8 << 20  # bytes
+_SLOWING = 0.8  # of the rate, at most, so that one slow key does not end all lookups
 
 
 @dataclass(slots=True)
@@ -54,6 +58,18 @@ class Input:
     sketch: Sketch
     unit: float  # the most that one unit of `keyed` stands for in any of its arrays
     _digest: bytes = b""
+
+    @classmethod
+    def in_time(cls, request: RawInput, entries: OperatorEntries) -> "Input | None":
+        """For a lookup. Also None if making the key would by itself take all of its time."""
+        if (size := request.size) < _LARGE:
+            return cls.of(request, entries)
+        if size / entries.keying_rate > deadline_for(0.0):
+            return None
+        began, keyed = time.thread_time(), cls.of(request, entries)
+        rate = size / max(time.thread_time() - began, 1e-9)
+        entries.keying_rate = max(rate, _SLOWING * entries.keying_rate)
+        return keyed
 
     @classmethod
     def of(cls, request: RawInput, entries: OperatorEntries) -> "Input | None":

@@ -36,7 +36,11 @@ _ALONE = 9  # added to the spread, since few locations have no neighbours to off
 _DRIFT = 0.1  # of the inputs' norm: what stands for the detail in the limit on norms
 _RINGING = 0.6  # of a step: a bend at which no life begins
 _BREAK = 1.5  # the same to end one, which leaves its errors uncancelled
+_MOST_LOSSES = 5  # that double a rest
 _SETTLED = 12  # calls, after which ringing shortens a location's lives for good
+
+Hindrance = tuple[str, float]
+"""A reason for the user, and the figure that goes into it."""
 
 
 class Seen(NamedTuple):
@@ -62,6 +66,10 @@ class Course(msgspec.Struct, array_like=True):
     life: int = 1
     longest: int = LONGEST
     cut_at: int = 0
+    losses: int = 0
+    """Lives in a row whose result was gone or late before their end."""
+    resumes: int = 0
+    """The first call after the last of those that may begin another."""
     gain: float = 0.0
     """The most that the operator has amplified an input, or a change of one."""
     change: float = math.inf
@@ -109,7 +117,15 @@ class Lives:
 
     def plan(self, course: Course, now: int, seen: Seen, scale: float) -> float:
         """Begin the life of a miss. Returns how many steps its input is to lead by."""
-        may_hold = seen.bend <= _RINGING * seen.step and self.haste(seen) <= 1
+        if now < course.due:  # which left that life's errors uncancelled
+            course.losses += 1
+            course.resumes = now + (LONGEST << min(course.losses, _MOST_LOSSES)) * (
+                course.losses > 1
+            )
+        elif course.middle < now - 1:
+            course.losses = 0
+        is_calm = seen.bend <= _RINGING * seen.step and now >= course.resumes
+        may_hold = is_calm and self.haste(seen) <= 1
         course.life = self.longest(course, now, seen, scale) if may_hold else 1
         life = 1 + -(now + 1 + course.turn) % course.life
         course.due, course.middle, course.pace = now + life, now + (life - 1) / 2, seen.step
@@ -149,22 +165,22 @@ class Lives:
         """On the limits, of any life so far, by today's `step` and `momentum`."""
         return self.step * self._highest[self.momentum]
 
-    def hindrance(self, course: Course, now: int, seen: Seen, scale: float) -> str | None:
-        """For the user: what has kept a miss from a longer life, if that is known."""
+    def hindrance(self, course: Course, now: int, seen: Seen, scale: float) -> Hindrance | None:
+        """What has kept a miss from a longer life, if that is known."""
         if not (math.isfinite(seen.step + course.peak) and self.radius(scale) > 0):
             return None
         if seen.step > 2 * self.radius(scale) or course.longest == 1:
-            return "the inputs jump or ring, as if a fresh direction were transformed each time"
+            return "the inputs jump or ring, as if each were a fresh direction", 0
         if self.is_stiff(course):
             return (
-                f"the step times the function's norm is too large, at {self.step * course.gain:.2f}"
+                "the step times the function's norm is too large: {:.2f}",
+                self.step * course.gain,
             )
-        excess = max(
-            self.load(course, now, seen, scale, 2), self.haste(seen) if seen.speed < math.inf else 0
-        )
+        haste = self.haste(seen) if seen.speed < math.inf else 0
+        excess = max(self.load(course, now, seen, scale, 2), haste)
         return (
-            f"the solve moves too fast for its `detail=`, by about {excess:.2g} times"
-            if excess > 1
+            ("the solve moves {:.0f} times too fast for its `detail=`", excess)
+            if excess > 1.5
             else None
         )
 

@@ -59,7 +59,9 @@ class Reaction:
         """Raise, once, if results were reused that the true declaration would have refused."""
         lives, was_finished, self._is_finished = self._lives, self._is_finished, True
         (weight, product, jump), first = self._sums[0], -_factor(*self._sums[0]) / self._step
-        is_longer = lives.step > self._step and product**2 > _CONCLUSIVE * max(weight, 3) * jump
+        is_longer = (
+            lives.step > self._step and product**2 > min(_CONCLUSIVE * max(weight, 3), 1) * jump
+        )
         is_plain = first > (_LEAST_FELT if self._calls >= _WITNESSES else _LASTING)
         is_false = is_longer or (lives.is_proven and is_plain and lives.momentum != self._momentum)
         if is_false and lives.highest_load > 1 and not was_finished:
