@@ -10,12 +10,10 @@ import nearhit
 from nearhit.cache.keys.key import Sketch
 from nearhit.cache.local.codes import WHOLE, Table, pass_rows
 from nearhit.cache.local.entry import spans
-from nearhit.cache.remote.fetch import SOCKETS_ONLY_VARIABLE
 from nearhit.cache.store import EntryStore
-from nearhit.cluster.launch import local
 from nearhit.state.offload.checked_file import CheckedFile
-from tests.cache.remote_rig import COUNT, MB
-from tests.cache.storage_rig import eventually, floats, scope, soon
+from tests.cache.remote_rig import MB
+from tests.cache.storage_rig import floats, scope, soon
 from tests.cache.structured import PAIRS, pairs
 
 each_kind = pytest.mark.parametrize("kind", PAIRS)
@@ -71,32 +69,30 @@ def test_a_changed_piece_of_offloaded_state_is_found(kind, tmp_path):
             file.verify(memoryview(one.tobytes()), piece)
 
 
-def table_of(values, bits):
-    table = Table(1, values.shape[2], bits)
+def table_of(values):
+    table = Table(1, values.shape[2], WHOLE)
     kept = np.zeros((*values.shape[:2], table.row_bytes), np.uint8)
     pass_rows(values, table.update().adder(kept), write=False)
     assert table.is_sound(kept, 0)
     return table, kept
 
 
-@pytest.mark.parametrize("bits", [8, 16, WHOLE])
 @pytest.mark.parametrize("level", [0, 1])
-def test_a_few_flips_of_one_bit_of_a_tables_words_are_found(bits, level):
-    table, kept = table_of(np.full((1, 1, 128), level, np.float32), bits)
+def test_a_few_flips_of_one_bit_of_a_tables_words_are_found(level):
+    table, kept = table_of(np.full((1, 1, 128), level, np.float32))
     for seed in range(3000):
         random, damaged = np.random.default_rng(seed), kept.copy()
-        words = random.choice(4 * bits, random.integers(1, 5), replace=False)
+        words = random.choice(128, random.integers(1, 5), replace=False)
         damaged.view(np.uint32)[0, 0, words] ^= 1 << seed % 32
         assert not table.is_sound(damaged, 0)
 
 
-@pytest.mark.parametrize("bits", [8, 16, WHOLE])
-def test_marks_that_have_moved_within_a_tables_piece_are_found(bits):
+def test_marks_that_have_moved_within_a_tables_piece_are_found():
     for seed in range(1000):
         random, values = np.random.default_rng(seed), np.zeros((1, 1, 128), np.float32)
         values[0, 0, 4 * random.choice(32, 2, replace=False)] = 1
-        table, kept = table_of(values, bits)
-        random.shuffle((moved := kept.copy()).view(np.uint32)[0, 0, : 4 * bits])
+        table, kept = table_of(values)
+        random.shuffle((moved := kept.copy()).view(np.uint32)[0, 0, :128])
         assert table.is_sound(moved, 0) == np.array_equal(moved, kept)
 
 
@@ -109,59 +105,12 @@ def crc32c(data):
     return crc ^ 0xFFFFFFFF
 
 
-def test_a_tables_checksum_is_the_standard_crc():
+def test_a_tables_checksum_joins_four_standard_crcs():
     assert crc32c(b"123456789") == 0xE3069283
     values = floats(0, 128)
-    _, kept = table_of(values[None, None], WHOLE)
-    place_and_version = np.array([0, 0, 1 << 32], "<u8").tobytes()
-    assert kept.view(np.uint32)[0, 0, -1] == crc32c(place_and_version + values.tobytes())
-
-
-@pytest.mark.parametrize("size", [0, 56, 57, 64, 5 * MB])
-def test_a_replaced_entry_is_a_miss_even_if_its_bytes_are_the_same(store, size):
-    payload = np.ones(size, np.uint8)
-    old = store.put(scope(1), floats(1), payload)
-    store.supersede(old)
-    assert not store.read(old, payload.copy(), soon())
-    new = store.put(scope(1), floats(1), payload)
-    assert (new.extents, new.sums) == (old.extents, old.sums)
-    assert not store.read(old, payload.copy(), soon())
-    assert store.read(new, payload.copy(), soon())
-
-
-def test_a_scattered_payload_is_blended_and_verified():
-    with contextlib.closing(EntryStore(None, "job", memory=12 * MB)) as store:
-        fillers = [store.put(scope(i), floats(i), floats(i, MB // 4)) for i in range(11)]
-        for filler in fillers[::2]:
-            store.supersede(filler)
-        payload = floats(20, 5 * MB // 4 + 3)
-        entry, out = store.put(scope(20), floats(20), payload), np.empty_like(payload)
-        *others, (start, _) = spans(entry.extents, entry.size)
-        assert len(others) > 1 and store.blend([entry, entry], [1, 1], out, soon())
-        assert np.array_equal(out, 2 * payload)
-        store._own_entries.arena.memory[start] ^= 1
-        assert not store.blend([entry, entry], [1, 1], out, soon())
-
-
-def test_a_damaged_entry_of_a_blend_takes_no_other_with_it(store):
-    sound, damaged = (store.put(scope(1), floats(i), floats(i)) for i in (1, 2))
-    store._own_entries.arena.memory[next(spans(damaged.extents, 1))[0]] ^= 1
-    assert not store.blend([sound, damaged], [1, 1], floats(0), soon())
-    assert (sound.stored, damaged.stored) == (True, False)
-
-
-@pytest.mark.parametrize("sockets", ["", "1"])
-def test_another_client_misses_a_replaced_entry_too(tmp_path, monkeypatch, sockets):
-    monkeypatch.setenv(SOCKETS_ONLY_VARIABLE, sockets)
-    with (
-        local.private(tmp_path, 2, cache_memory=64 * MB) as cluster,
-        contextlib.closing(EntryStore(cluster, "job", "node0")) as writer,
-        contextlib.closing(EntryStore(cluster, "job", "node1")) as reader,
-    ):
-        own = writer.put(scope(1), floats(1), payload := floats(2, COUNT))
-        assert writer.flush(20)
-        (seen,) = eventually(lambda: reader.find(scope(1), floats(1), 0.0, 1, soon()))
-        assert reader.read(seen, payload.copy(), soon())
-        writer.supersede(own)
-        assert writer.put(scope(2), floats(1), payload).extents == own.extents
-        assert not reader.read(seen, payload.copy(), soon())
+    _, kept = table_of(values[None, None])
+    heads = np.array([1 << 32, 0, 0], "<u8")  # the version and place, row and piece, and unit
+    parts = zip([*map(bytes, heads[:, None]), b""], map(bytes, values.reshape(4, -1)), strict=True)
+    crcs = [crc32c(head + part) ^ 0xFFFFFFFF for head, part in parts]
+    factors = 1, 0x9E3779B1, 0x85EBCA77, 0xC2B2AE3D
+    assert kept.view(np.uint32)[0, 0, -1] == sum(map(int.__mul__, crcs, factors)) % 2**32

@@ -27,7 +27,6 @@ from nearhit.cache.policy.rounding import WIDTHS
 from nearhit.cache.split import owed
 
 PLACES, ROWS = 3, 4
-each_table = pytest.mark.parametrize("kept_bits", [8, 16, WHOLE])
 
 
 def random(width, seed=1, scale=1.0):
@@ -49,7 +48,7 @@ def opened(codes):
 class End:
     """A table with its bytes, which start as rubbish."""
 
-    def __init__(self, width, bits):
+    def __init__(self, width, bits=WHOLE):
         self.table = Table(PLACES, width, bits)
         self.kept = np.full((PLACES, ROWS, self.table.row_bytes), 0x7F, np.uint8)
 
@@ -64,14 +63,13 @@ class End:
         return values
 
 
-@each_table
 @pytest.mark.parametrize("bits", WIDTHS)
 @pytest.mark.parametrize("width", [1, 70, PIECE, 2 * PIECE + 1])
 @pytest.mark.parametrize("scale", [0, 1e-20, 1, 1e20])
-def test_both_ends_hold_the_same_bits_and_close_in_on_the_input(bits, width, scale, kept_bits):
+def test_both_ends_hold_the_same_bits_and_close_in_on_the_input(bits, width, scale):
     x, codes = random(width, scale=scale), new_codes(width, bits, [2, 0])
-    sender, receiver = End(width, kept_bits), End(width, kept_bits)
-    floor = 2e-7 if kept_bits == WHOLE else 2 ** (1 - kept_bits) / 2**bits + 2e-7
+    sender, receiver = End(width), End(width)
+    floor = 2e-7
     for turn in (1, 2):
         held, received = sender.send(x, codes), receiver.receive(codes)
         assert not sender.update.damaged.any() and not receiver.update.damaged.any()
@@ -89,13 +87,12 @@ def test_each_piece_is_rounded_to_its_own_size(bits):
     assert (errors <= 1.02 / 2**bits * sizes).all()
 
 
-@each_table
 @pytest.mark.parametrize("bits", WIDTHS)
 @pytest.mark.parametrize("value", [np.nan, -np.nan, np.inf, -np.inf])
-def test_a_value_that_is_not_finite_is_neither_hidden_nor_spread(value, bits, kept_bits):
+def test_a_value_that_is_not_finite_is_neither_hidden_nor_spread(value, bits):
     x, codes = random(PIECE + 9), new_codes(PIECE + 9, bits)
     x[1, 2, 3] = value
-    sender, receiver = End(PIECE + 9, kept_bits), End(PIECE + 9, kept_bits)
+    sender, receiver = End(PIECE + 9), End(PIECE + 9)
     for _ in range(2):
         for values in sender.send(x, codes), receiver.receive(codes):
             assert not np.isfinite(values[1, 2, 3])
@@ -111,22 +108,20 @@ def test_a_reader_adds_another_of_any_width():
     np.testing.assert_allclose(values, opened(some) + opened(others), atol=1e-6)
 
 
-@each_table
-def test_every_flipped_bit_of_a_piece_is_caught(kept_bits):
-    end, codes, x = End(PIECE, kept_bits), new_codes(PIECE, 4), random(PIECE)
-    for bit in range(8 * kept_bytes(PIECE, kept_bits)):
+def test_every_flipped_bit_of_a_piece_is_caught():
+    end, codes, x = End(PIECE), new_codes(PIECE, 4), random(PIECE)
+    for bit in range(8 * kept_bytes(PIECE, WHOLE)):
         end.send(x, codes, fresh=True)
         end.kept[1, 2, bit // 8] ^= 1 << bit % 8
         end.send(x, codes)
         assert end.update.damaged.tolist() == [False, True, False], bit
 
 
-@each_table
 @pytest.mark.parametrize("how", ["stale", "zeroed", "place", "row", "piece"])
 @pytest.mark.parametrize("action", ["send", "receive"])
 @pytest.mark.parametrize("scale", [0, 1])
-def test_a_stale_zeroed_or_misplaced_piece_is_caught(how, action, scale, kept_bits):
-    end, codes = End(2 * PIECE, kept_bits), new_codes(2 * PIECE, 4)
+def test_a_stale_zeroed_or_misplaced_piece_is_caught(how, action, scale):
+    end, codes = End(2 * PIECE), new_codes(2 * PIECE, 4)
     x, pieces = random(2 * PIECE, scale=scale), end.kept.reshape(PLACES, ROWS, 2, -1)
     end.send(x, codes)
     others = {"stale": pieces[1, 2, 0].copy(), "zeroed": 0}
@@ -141,9 +136,8 @@ def test_a_stale_zeroed_or_misplaced_piece_is_caught(how, action, scale, kept_bi
     end.update.check("a fresh entry")
 
 
-@each_table
-def test_a_table_may_be_updated_in_parts_but_not_twice(kept_bits):
-    whole, parts, codes = End(70, kept_bits), End(70, kept_bits), new_codes(70, 4)
+def test_a_table_may_be_updated_in_parts_but_not_twice():
+    whole, parts, codes = End(70), End(70), new_codes(70, 4)
     for seed in range(2):
         x, update = random(70, seed), parts.table.update()
         whole.send(x, codes)
@@ -160,7 +154,7 @@ def test_a_table_may_be_updated_in_parts_but_not_twice(kept_bits):
 @pytest.mark.parametrize("bits", [3, 8])
 def test_what_an_owner_rounds_away_comes_with_its_later_answers(bits):
     given, reply = (Codes(new_codes(70, each).array[:1], 70, each) for each in (WHOLE, bits))
-    kept = np.zeros((ROWS, owed.owed_bytes(70)), np.uint8), np.zeros(owed.notes_shape(ROWS))
+    kept = np.zeros((ROWS, kept_bytes(70, OWED)), np.uint8), np.zeros(owed.notes_shape(ROWS))
     triple = owed.on_array(lambda whole: np.multiply(whole, 3, out=whole), random(70)[0])
     wanted, result = np.zeros((2, 1, ROWS, 70))
     for seed in range(50):
@@ -178,7 +172,7 @@ def velocity_left_by_rounding(share, momentum=0.95):
     """In steps: the errors of 60 answers' total, as a solver's momentum adds them up."""
     given, reply = (Codes(new_codes(70, each).array[:1], 70, each) for each in (WHOLE, 8))
     reply = reply._replace(units=np.ones(1, "f"))
-    kept = np.zeros((ROWS, owed.owed_bytes(70)), np.uint8), np.zeros(owed.notes_shape(ROWS))
+    kept = np.zeros((ROWS, kept_bytes(70, OWED)), np.uint8), np.zeros(owed.notes_shape(ROWS))
     same, error, velocity = owed.on_array(lambda _: None, random(70)[0]), 0, 0
     for seed in range(60):
         pass_rows(x := random(70, seed, 5)[:1], given.writer(), write=False)
@@ -200,7 +194,7 @@ def test_an_adder_gives_a_transient_share_on_top_and_does_not_keep_it():
 
 
 def test_arrays_that_do_not_match_are_refused():
-    x, codes, end = random(PIECE), new_codes(PIECE, 4), End(PIECE, 16)
+    x, codes, end = random(PIECE), new_codes(PIECE, 4), End(PIECE)
     update, owing = end.table.update(), End(PIECE, OWED)
     for call in (
         lambda: codes._replace(bits=8).reader(),

@@ -4,12 +4,11 @@ import numpy as np
 import pytest
 
 from nearhit.cache.local.codes import (
-    LEDGER,
+    DUES,
     WHOLE,
     Codes,
     Table,
     code_bytes,
-    kept_bytes,
     pass_rows,
     slots_of,
 )
@@ -65,17 +64,25 @@ def new_codes(missed, bits):
 
 class Native:
     def __init__(self, z, bits=WHOLE):
-        self.z, self.bits, self.table = z, bits, Table(PLANES, WIDTH, LEDGER)
-        self.kept = np.full((PLANES, ROWS, self.table.row_bytes), 0x7F, np.uint8)
+        self.z, self.bits = z, bits
+        self.tables = [Table(PLANES, WIDTH, each) for each in (WHOLE, DUES)]
+        self._dues_from = self.tables[0].row_bytes
+        self.kept = np.full((PLANES, ROWS, sum(t.row_bytes for t in self.tables)), 0x7F, np.uint8)
 
     def settle(self, turn, state, packed=False):
         missed = np.flatnonzero(~turn.rests)
-        codes = new_codes(missed, self.bits)
-        self.update = self.table.update(missed, with_dues=turn.keeps_dues[missed])
+        codes, (entries, dues) = (
+            new_codes(missed, self.bits),
+            (t.update(missed) for t in self.tables),
+        )
+        self.tables[1].forget(missed[~turn.keeps_dues[missed]])
         kept, has_push = self.kept[missed] if packed else self.kept, turn.needs_push.any()
-        port = self.update.payer(kept, codes, turn.terms(), has_push, packed=packed)
-        self.z.forward(state, missed, port)
+        part = dues.part(kept[..., self._dues_from :], (0, 0), packed)
+        self.z.forward(
+            state, missed, entries.payer(kept, codes, turn.terms(), has_push, (0, 0), packed, part)
+        )
         self.kept[missed] = kept if packed else kept[missed]
+        self.damaged = entries.damaged | dues.damaged
         return opened(codes)
 
 
@@ -93,7 +100,7 @@ def test_what_is_sent_adds_up_to_the_plain_ledgers_entries(z, bits, apart):
         entries = entries + native.settle(turn, state)
         plain.settle(turn, inputs, inputs - last)
         assert np.array_equal(native.kept[turn.rests], before[turn.rests]), "a hit was written"
-        assert not native.update.damaged.any()
+        assert not native.damaged.any()
         if iteration > 15:
             assert np.linalg.norm(entries - plain.entries) < apart * np.linalg.norm(inputs - last)
         last = inputs
@@ -130,21 +137,21 @@ def test_damage_to_any_part_of_a_ledger_is_noticed(byte):
     for iteration, state in states(3):
         native.kept[3, 1, byte] ^= 4 * (iteration == 2)
         native.settle(one_turn(leads=True), state)
-    assert np.flatnonzero(native.update.damaged).tolist() == [3]
+    assert np.flatnonzero(native.damaged).tolist() == [3]
 
 
 def test_a_plane_that_takes_no_turns_touches_only_its_entry():
     native = Native(TRANSFORMS["plain"], 8)
     for _, state in states(4):
         native.settle(one_turn(leads=np.arange(PLANES) == 3), state)
-    dues = native.kept[..., kept_bytes(WIDTH, WHOLE) :]
+    dues = native.kept[..., native.tables[0].row_bytes :]
     assert np.flatnonzero((dues != 0x7F).any(axis=(1, 2))).tolist() == [3]
 
 
 def test_a_ledger_that_takes_the_momentum_refuses_rows_without_a_volume():
     native, turn, (_, state) = Native(TRANSFORMS["plain"]), next(turns()), next(states(2))
     codes = new_codes(np.arange(PLANES), WHOLE)
-    port = native.table.update().payer(native.kept, codes, turn.terms(), True)
+    port = native.tables[0].update().payer(native.kept, codes, turn.terms(), True)
     with pytest.raises(ValueError, match="momentum"):
         native.z.forward(state[0], np.arange(PLANES), port)
     with pytest.raises(ValueError, match="ports"):

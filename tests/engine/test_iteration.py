@@ -14,6 +14,7 @@ from nearhit.backends.cpu.misses import Misses, NearMisses
 from nearhit.backends.cpu.trends import ANSWERS, INPUTS
 from nearhit.cache.local.codes import PIECE, WHOLE, Damaged, Table, kept_bytes, pass_rows
 from nearhit.cache.policy.rounding import Bits
+from nearhit.cache.turns import gate
 from nearhit.cache.turns.planner import Planner
 from nearhit.engine import reuse
 from nearhit.lamino.operators.planes import Planes, from_pieces
@@ -56,7 +57,8 @@ def test_an_exact_sweep_gives_the_bits_of_one_process(way):
 
 @every_way
 @pytest.mark.parametrize("weights", [(1.0, 3.0), (1.0, 0.0)], ids=["damped", "undamped"])
-def test_a_cached_sweep_keeps_each_weight_on_its_course(way, weights):
+def test_a_cached_sweep_keeps_each_weight_on_its_course(way, weights, monkeypatch):
+    monkeypatch.setattr(gate, "_SHARE_OF_DETAIL", 10.0)  # so that ringing still ends the turns
     trial = trial_of(Case("particles", 64))
     volumes, tally = on_team(trial, way, tv_weights=weights)
     assert "".join(tally.hits).count("1") > 0.13 * len("".join(tally.hits))
@@ -103,7 +105,6 @@ def entries_of(passes):
     """This node's rows of the planes that the results are for."""
     entries, rows = passes.entries, []
     for band in entries.held_rows.bands(read=True, write=False):
-        band = band[..., : kept_bytes(entries.width, WHOLE)]
         pieces = band.reshape(*band.shape[:2], -1, kept_bytes(PIECE, WHOLE))[..., : 4 * PIECE]
         rows.append(pieces.copy().view(np.float32).reshape(*band.shape[:2], -1))
     return np.concatenate(rows, 1)
@@ -231,9 +232,9 @@ def test_a_damaged_entry_is_computed_again(where, bits, what, way, caplog):
         solve.drain()
         if what == "total":
             solve.entries.gradient_rows[5, 2, where] ^= bits
-        if what in ("input", "debt"):
-            for band in solve.entries.held_rows.bands(read=True, write=True):
-                band[:, 0, kept_bytes(PIECE, WHOLE) * (what == "debt") :][:, where] ^= bits
+        rows = {"input": solve.entries.held_rows, "debt": solve.entries.dues_rows}
+        for band in rows[what].bands(read=True, write=True) if what in rows else ():
+            band[:, 0, where] ^= bits
         for owed in solve.entries.owed.values() if what == "owner" else ():
             owed[5, where] ^= bits
 

@@ -75,7 +75,8 @@ class Exact:
 
 
 class InPlace(Exact):
-    key_size, rounds, crosses_links, sends_early = 2 * SKETCH.size, False, False, False
+    key_size = 2 * SKETCH.size
+    rounds = crosses_links = has_trends = sends_early = False
     drain, inputs = nothing, 0
 
     def convolve(self, more):

@@ -56,7 +56,7 @@ def test_replays_change_no_bit_of_a_volume_or_a_save(nodes, way, rows_kept, monk
         Fista, "catch_up", lambda f: (behind.append(len(f._postponed)), catch_up(f))
     )
     memory = {"arrays": 1 << 30, "rows_kept": rows_kept}
-    arguments = monkeypatch, nodes, way, (6, 7, 9)
+    arguments = monkeypatch, nodes, way, (6, 7, 10)
     expected, saves = solve(*arguments, postponed=0, **memory)
     assert set(behind) == {0}
     volumes, replayed_saves = solve(*arguments, postponed=2, **memory)

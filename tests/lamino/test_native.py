@@ -276,7 +276,10 @@ def test_threads_that_share_a_plane_give_the_bits_of_one(n, is_change):
 
     def outcome(pool):
         reply = one_of(new_codes(geometry, 6, np.array([0])), 0)
-        kept = np.zeros((n, owed.owed_bytes(codes.width)), "u1"), np.zeros(owed.notes_shape(n))
+        kept = (
+            np.zeros((n, Table(1, codes.width, owed.OWED).row_bytes), "u1"),
+            np.zeros(owed.notes_shape(n)),
+        )
         convolve = partial(operator.convolve, kernel, pool=pool, is_change=is_change)
         owed.answer(lambda *ports: convolve(ports), codes, reply, *kept, True, owed.Repayment())
         operator.apply(kernel, whole := volume.copy(), pool, is_change)
@@ -287,11 +290,10 @@ def test_threads_that_share_a_plane_give_the_bits_of_one(n, is_change):
         assert outcome(pool) == outcome(None)
 
 
-@pytest.mark.parametrize("kept_bits", [16, WHOLE])
 @pytest.mark.parametrize("n", [22, 130, 260])
-def test_a_total_adds_up_the_answers_of_some_planes_and_of_two_trips(n, kept_bits):
+def test_a_total_adds_up_the_answers_of_some_planes_and_of_two_trips(n):
     geometry, volume, _ = rounded_case(n)
-    z, table, expected = ZTransform(geometry), Table(n, n, kept_bits), -volume
+    z, table, expected = ZTransform(geometry), Table(n, n, WHOLE), -volume
     kept = np.zeros((n, geometry.nz, table.row_bytes), np.uint8)
     with ThreadPoolExecutor(3) as pool:
         for data_term, trips in (volume, ([3, 0], [0, 1])), (None, ([2],)), (None, ([],)):
@@ -304,7 +306,7 @@ def test_a_total_adds_up_the_answers_of_some_planes_and_of_two_trips(n, kept_bit
             update = table.update()
             z.descend(reader, data_term, rows, 0.5, update.adder(kept), pool)
             update.check("the total")
-            assert_close(rows, -0.5 * expected, 1e-4 if kept_bits == 16 else 2e-6)
+            assert_close(rows, -0.5 * expected, 2e-6)
 
 
 @pytest.mark.parametrize("value", [0, np.nan, np.inf, -np.inf])
@@ -322,7 +324,7 @@ def test_ports_of_another_shape_are_refused():
     geometry, volume, _ = rounded_case(16)
     z, operator, codes = ZTransform(geometry), Planes(geometry), new_codes(geometry, 4)
     short = one_of(codes._replace(array=codes.array[:, 1:]), 0)
-    kernel, table = np.zeros(operator.kernel_shape, "f"), Table(15, 16, 16)
+    kernel, table = np.zeros(operator.kernel_shape, "f"), Table(15, 16, WHOLE)
     total = table.update().adder(np.zeros((15, geometry.nz, table.row_bytes), np.uint8))
     for call in (
         lambda: z.forward(volume[1:], np.array([0]), codes.writer()),

@@ -1,5 +1,5 @@
 ---
-summary: Planes cross links as multiples of a scheduled step, less a guess from their trend, in Rice's code, which halves their bytes at the same accuracy
+summary: Planes cross links as multiples of a scheduled step, less a guess from their trend, in Rice's code, which halves their bytes
 status: stands
 release: 0.6.0
 ---
@@ -70,6 +70,11 @@ That mean is 0.36 of the percentile in a chip and 2.9 in a plate of dense beads,
 We had guessed that thin slabs pass more of an input's error, since their operator's mean eigenvalue is 0.14 of its norm, against 0.04 at 1024 pixels. But the error for a given step was the same from 0.05 to 0.15.
 With the percentile, which is measured after 2, 8 and 32 iterations, nine scans had 6-norms of 0.7 to 1.3, local changes of 3 to 8 and worst spots under 3%, at 3.3 bits.
 
+On 40 fresh scans of eight kinds without hits, features were put at the worst spots of a first run. They changed by at most 2.1%, and the local change was 3.5 (at most 11).
+That is more error than before on chips, whose 6-norm went from 0.3 to 0.75, and about as much on bead plates and foams. Steps 1.4 times as large would save 0.3 bit, but fail a test of a bead plate.
+
+On a disk the same allowance took the scaled codes of four scans from 9.9 to 7.1 bits.
+
 ## The coder
 
 Nanoseconds for each value on one busy core of a Xeon, with AVX2, for normal integers.
@@ -83,6 +88,21 @@ Nanoseconds for each value on one busy core of a Xeon, with AVX2, for normal int
 
 Huffman's code would also need the values sorted into classes and packed, and a table for each class in each message. At 3 bits it saves 0.17 bit, worth 0.15 ns, for a nanosecond more.
 So the coder is our own, in portable C. It needs no table, and serves a message of one piece as well as one of thousands.
+
+## Bands, the rival
+
+`experiments/iteration/bands.py` gives each owner neighbouring planes, and rotates them so that half of the mixes lie in the padding. It has the product's steps, trends and coder, and no hits. A chip of 192²×48:
+
+| Planes in a band | Bits | Local | Its four rotations by BLAS with AVX2, ns a value |
+|---|---|---|---|
+| 1: the product without hits | 3.09 | 5.9 | |
+| 4 | 2.83 | 6.4 | 2.2 |
+| 16 | 2.45 | 4.9 | 5.3 |
+| 32 | 2.30 | 6.9 | 7.7 |
+
+Bands of 16 save 0.64 bit in each direction. On the 16 machines that is worth 1.1 ns, and 0.1 s of the link. They cost 5.3 ns, and the hits.
+Even where only the link counts they would spare 18% of the time, since hits save 3% of the bytes and bands 21%. So they were not built into the product, and were not raced on shaped links.
+A coder that goes under a bit for nearly empty mixes would raise their gain somewhat.
 
 ## Boundary rows
 
@@ -99,7 +119,7 @@ The chip and the tissue, whose 64 pixels fill only half of a piece, take 14 and 
 
 ## What else changed
 
-- A plane that takes no turns touches only its entry: 4 bytes for 6, and one largest value for three. We kept the second transform for turns. Settling every plane in every iteration would, by count, cost as much.
+- A plane that takes no turns touches only its entry: 4 bytes for 6, in memory and on a disk, and one largest value for three. We kept the second transform for turns. Settling every plane in every iteration would, by count, cost as much.
 - A checksum is four CRCs side by side. The ledger's three had been joined so that like errors in two thirds cancelled. Odd factors now join them.
 - A card rounded a ledger's dues to half floats, and the CPU to bytes. So their answers' norms differed by up to 3e-3. Both now use bytes, and agree to 2e-4.
 - Python's `Py_MAX` evaluates its arguments twice, and bytes that are widened in their natural order cost a shuffle each. Mending both took a reader with a trend from 1.3 to 0.7 ns a value.

@@ -100,7 +100,11 @@ class CachedPasses(Protocol):
 
     @property
     def crosses_links(self) -> bool:
-        """Whether planes go to other nodes, which a piece's unused bits are not sent to."""
+        """Whether planes go to other nodes, and so travel as stepped codes."""
+
+    @property
+    def has_trends(self) -> bool:
+        """Whether both ends guess those from the changes so far."""
 
     @property
     def sends_early(self) -> bool:

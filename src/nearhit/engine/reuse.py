@@ -24,6 +24,8 @@ from nearhit.team.base import Team
 
 log = logging.getLogger(__name__)
 
+_WORTH_MEASURING = 10  # iterations that are left to be rounded by the volume's density
+
 
 class CachedSolve:
     """Has the backend compute only the planes that miss. Every method is collective."""
@@ -53,6 +55,7 @@ class CachedSolve:
             norm=backend.lipschitz * math.cos(g.tilt),
             allowance=self._allowance,
             cross_links=passes.crosses_links,
+            has_trends=passes.has_trends,
         )
         self._team, self._timer, self._planes = team, backend.timer, g.convolved_planes
         self._backend, self._geometry = backend, g
@@ -119,7 +122,8 @@ class CachedSolve:
 
     def _follow_density(self, at: Moment) -> None:
         """Measure the volume's high density after ever longer gaps, if anything depends on it."""
-        if at.iteration < self._density_due or not (self._allowance or self._gate.is_open(at, 1)):
+        matters = (self._allowance and at.left >= _WORTH_MEASURING) or self._gate.is_open(at, 1)
+        if at.iteration < self._density_due or not matters:
             return
         self._density_due = 4 * at.iteration
         density = high_density(self._backend, self._team, self._geometry)

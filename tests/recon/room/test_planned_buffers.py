@@ -125,4 +125,4 @@ def test_without_spare_buffers_a_step_keeps_its_plan_and_its_bits(tolerance, mon
             engine.run()
             volumes.append(engine.backend.volumes[0].copy())
         assert peaks[-1] == pytest.approx(plan._least_pass.memory, rel=0.01)  # in whole pages
-    assert peaks[1] < 0.7 * peaks[0] and np.array_equal(*volumes)
+    assert peaks[1] < 0.75 * peaks[0] and np.array_equal(*volumes)

@@ -100,7 +100,7 @@ def test_entries_that_are_damaged_in_every_iteration_are_misses(way, tmp_path, m
     assert_on_course(run, exact)
 
 
-@pytest.mark.parametrize("file", ["held", "owed", "gradient"])
+@pytest.mark.parametrize("file", ["held", "dues", "owed", "gradient"])
 def test_entries_that_their_disk_has_damaged_are_misses(file, tmp_path, monkeypatch):
     simulate(tmp_path / "scan.h5", size=64, slices=16)
     exact = solve(tmp_path, "exact.h5", no_cache=True)

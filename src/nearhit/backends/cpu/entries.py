@@ -16,7 +16,7 @@ from nearhit.backends.cpu.trends import Trends
 from nearhit.backends.host.arrays import SolveArrays
 from nearhit.backends.host.node_planes import NodePlanes
 from nearhit.backends.host.node_rows import NodeRows
-from nearhit.cache.local.codes import LEDGER, WHOLE, Table
+from nearhit.cache.local.codes import DUES, WHOLE, Table
 from nearhit.engine.budget import ANY_ROOM
 from nearhit.lamino.operators.planes import piece_width
 from nearhit.parallel import parallel_map, split, threads_of
@@ -35,15 +35,17 @@ class Entries:
         self.notes = planes.exchange.table(declared.notes, ANY_ROOM)
         self.gradient = Table(length(local.rows), g.n, WHOLE)
         self.gradient_rows = local.allocate(declared.gradient)
-        self.held = Table(g.convolved_planes, self.width, LEDGER)
-        block = local.store.budget.held_block
-        self.held_rows = local.arrays.allocate_banded(declared.held, local.cuts, block)
+        self.held, self.dues = (Table(g.convolved_planes, self.width, b) for b in (WHOLE, DUES))
+        block = local.store.budget.held_block // 3  # the entries have two thirds of a ledger
+        self.held_rows = local.arrays.allocate_banded(declared.held, local.cuts, 2 * block)
         self.owed = planes.exchange.table(declared.owed) if rounds else {}
+        self.dues_rows = local.arrays.allocate_banded(declared.dues, local.cuts, block)
         has_room = local.store.budget.has_trends and not local.store.is_on_disk
         self.trends = Trends(local, planes) if planes.is_streaming and has_room else None
         self.met_damage = False
         """Whether this node has, in any entry, since the last fresh start."""
         self.held_rows.forgive(note := self._noting())
+        self.dues_rows.forgive(note)
         pager.forgive(self.owed.values(), note)
         self._pager = pager
         self._pool = None if planes.is_streaming else local.pool  # which streamed planes keep busy
@@ -78,5 +80,5 @@ class Entries:
 
     @property
     def memory(self) -> list[np.ndarray]:
-        held = np.frombuffer(self.held_rows.memory, np.uint8)
-        return [self.gradient_rows, held, *self.owed.values()]
+        ledger = (np.frombuffer(each.memory, np.uint8) for each in (self.held_rows, self.dues_rows))
+        return [self.gradient_rows, *ledger, *self.owed.values()]

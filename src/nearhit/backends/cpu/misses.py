@@ -224,8 +224,12 @@ class NearMisses(Misses):
         # An offloaded solve's answers must fit their inputs' place, should it have to stack them.
         self._use_bits(Bits(max(out, back) if local.store.is_on_disk else out, back))
         self._slots = slots_of(plan.missed, local.geometry.convolved_planes)
-        with_dues = plan.turn.keeps_dues[plan.missed]
-        self._update = entries.held.update(plan.missed, plan.fresh, with_dues)
+        self._update = entries.held.update(plan.missed, plan.fresh)
+        keeps = plan.turn.keeps_dues[plan.missed]
+        self._reads_dues = not plan.fresh and bool(entries.dues.versions[plan.missed].any())
+        self._uses_dues = self._reads_dues or bool(keeps.any())
+        self._dues = entries.dues.update(plan.missed, plan.fresh)
+        entries.dues.forget(plan.missed[~keeps])
         self._turn, self._guesses = plan.turn, None
         if entries.trends and plan.fresh:
             entries.trends.forget()
@@ -292,8 +296,11 @@ class NearMisses(Misses):
         )
 
     def _held_bands(self) -> Iterator[Any]:
-        room = self._local.store.budget.held_ring
-        return self._entries.held_rows.update(self.planes, not self.plan.fresh, room)
+        entries, room = self._entries, self._local.store.budget.held_ring // 3
+        held = entries.held_rows.update(self.planes, not self.plan.fresh, 2 * room)
+        if not self._uses_dues:
+            return zip(held, repeat(None))
+        return zip(held, entries.dues_rows.update(self.planes, self._reads_dues, room), strict=True)
 
     def _make(
         self, rows: slice, lines: Lines, held: Any, block: np.ndarray, pool: Executor | None
@@ -302,10 +309,12 @@ class NearMisses(Misses):
         codes = Codes(block, self._entries.width, self._bits.inputs, self._slots, units)
         if self._guesses:
             codes = self._guesses.of_rows(INPUTS, codes, rows)
-        (kept, packed), origin = held, (0, rows.start)
-        port: Any = self._update.payer(kept, codes, self._terms, self.needs_volume, origin, packed)
+        ((kept, packed), dues), origin = held, (0, rows.start)
+        dues = dues and self._dues.part(dues[0], origin, dues[1])
+        terms = self._terms, self.needs_volume
+        port: Any = self._update.payer(kept, codes, *terms, origin, packed, dues)
         super()._make(rows, lines, held, port, pool)
-        if self._update.damaged.any():
+        if self._update.damaged.any() or self._dues.damaged.any():
             self._entries.met_damage = True
 
     def _operate(

@@ -144,6 +144,7 @@ class Cached:
         self.crosses_links = self._planes.is_streaming
         self.rounds = self.crosses_links or self._local.store.is_on_disk
         self.entries = Entries(self._local, self._planes, self.rounds)
+        self.has_trends = self.entries.trends is not None
         self._stream_room = StreamRoom(room)
         self.key_size = 2 * self._sketch.size
         self.sends_early = self._local.store.is_on_disk or (self._planes.is_streaming and room > 0)

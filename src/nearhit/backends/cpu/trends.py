@@ -25,7 +25,7 @@ class Trends:
 
     def forget(self) -> None:
         for table in self.tables:
-            table.versions[:] = 0
+            table.forget()
 
 
 class Guesses:

@@ -119,7 +119,7 @@ class CardCached:
     """Only the planes that miss are computed."""
 
     rounds = True
-    crosses_links = sends_early = False
+    crosses_links = has_trends = sends_early = False
 
     def __init__(
         self, fista: CardFista, route: Route, await_turn: Callable[[], None], entries: Entries

@@ -6,8 +6,8 @@ from functools import cached_property
 import numpy as np
 
 from nearhit.backends.host import state
-from nearhit.cache.local.codes import LEDGER, TREND, WHOLE, kept_bytes
-from nearhit.cache.split.owed import notes_shape, owed_bytes
+from nearhit.cache.local.codes import DUES, OWED, TREND, WHOLE, kept_bytes
+from nearhit.cache.split.owed import notes_shape
 from nearhit.lamino.geometry import Geometry
 from nearhit.lamino.operators.planes import Planes, piece_width
 from nearhit.state.arrays import Array, Dealt, Rows, Saves
@@ -28,10 +28,9 @@ class SolveArrays:
     def _volume(self) -> tuple[int, int, int]:
         return self.geometry.n, self.geometry.nz, self.geometry.n
 
-    @cached_property
-    def _trend(self) -> tuple[int, int, int]:
+    def _table(self, bits: int) -> tuple[int, int, int]:
         g = self.geometry
-        return g.convolved_planes, g.n, kept_bytes(piece_width(g.n), TREND)
+        return g.convolved_planes, g.n, kept_bytes(piece_width(g.n), bits)
 
     @property
     def data_term(self) -> Array:
@@ -69,32 +68,28 @@ class SolveArrays:
 
     @property
     def held(self) -> Array:
-        """Its ledger of each plane."""
-        g = self.geometry
-        return Array(
-            "held",
-            (g.convolved_planes, g.n, kept_bytes(piece_width(g.n), LEDGER)),
-            np.uint8,
-            Rows(1),
-        )
+        """Its entry of each plane."""
+        return Array("held", self._table(WHOLE), np.uint8, Rows(1))
+
+    @property
+    def dues(self) -> Array:
+        """The rest of that plane's ledger."""
+        return Array("dues", self._table(DUES), np.uint8, Rows(1))
 
     @property
     def owed(self) -> Array:
         """What the rounding of each plane's answers has lost."""
-        g = self.geometry
-        return Array(
-            "owed", (g.convolved_planes, g.n, owed_bytes(piece_width(g.n))), np.uint8, Dealt()
-        )
+        return Array("owed", self._table(OWED), np.uint8, Dealt())
 
     @property
     def held_trends(self) -> list[Array]:
         """Those of the inputs and of the answers of planes that cross links."""
-        return [Array(f"held {way}", self._trend, np.uint8, Rows(1)) for way in _WAYS]
+        return [Array(f"held {way}", self._table(TREND), np.uint8, Rows(1)) for way in _WAYS]
 
     @property
     def owned_trends(self) -> list[Array]:
         """Their owners' copies."""
-        return [Array(f"owned {way}", self._trend, np.uint8, Dealt()) for way in _WAYS]
+        return [Array(f"owned {way}", self._table(TREND), np.uint8, Dealt()) for way in _WAYS]
 
     @property
     def notes(self) -> Array:

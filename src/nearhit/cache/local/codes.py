@@ -22,12 +22,8 @@ from nearhit.cache.native import _codes, _rice
 from nearhit.cache.policy.rounding import WHOLE
 
 PIECE = 128
-LEDGER = 48
-"""The bits of a table that is a ledger: a float entry, and its *dues*, which are a byte each for a
-debt and a mark. A row's dues follow its entries, and only a place that takes turns touches them."""
-OWED = 24
-"""The bits of what an answer's rounding has lost, and of its debt."""
-TREND = 8
+TREND, DUES, OWED = 8, 16, 24
+"""The bits of the tables that aren't `WHOLE`. See `Update`."""
 STEPPED_WIDTHS = (8, 16)
 _OPEN, _SEND, _ANSWER, _ADD, _PAY = range(5)
 _NO_TREND = None, None
@@ -49,7 +45,7 @@ def code_bytes(width: int, bits: int) -> int:
 
 def kept_bytes(width: int, bits: int) -> int:
     """Of one row of a table."""
-    return math.ceil(width / PIECE) * (PIECE // 8 * bits + {WHOLE: 4, LEDGER: 16}.get(bits, 8))
+    return math.ceil(width / PIECE) * (PIECE // 8 * bits + {WHOLE: 4, DUES: 12}.get(bits, 8))
 
 
 def slots_of(chosen: np.ndarray, places: int) -> np.ndarray:
@@ -112,11 +108,13 @@ class Codes(NamedTuple):
         figures: np.ndarray | None = None,
         push: bool = False,
         repayment: Repayment = Repayment(),  # noqa: B008
+        dues: tuple | None = None,
         also: Port = None,
     ) -> Port:
         shape = len(self.slots), self.array.shape[1], math.ceil(self.width / PIECE)
         codes = self.bits, self.array, self.slots, self.units, self.trend
-        return _codes.port(action, shape, codes, table, (figures, 0.0, push, repayment), also)
+        more = figures, 0.0, push, repayment
+        return _codes.port(action, shape, codes, table, dues, more, also)
 
 
 class Table:
@@ -130,20 +128,17 @@ class Table:
         """`versions` is for a table that several processes share."""
         self.width, self.bits, self.row_bytes = width, bits, kept_bytes(width, bits)
         self.versions = np.zeros(places, np.uint32) if versions is None else versions
+        self._newest = 0
 
-    def update(
-        self,
-        places: np.ndarray | slice = slice(None),
-        fresh: bool = False,
-        with_dues: np.ndarray | bool = False,
-    ) -> "Update":
-        """Begin to change every row of these places, once. If `fresh`, they count as zeros.
+    def update(self, places: np.ndarray | slice = slice(None), fresh: bool = False) -> "Update":
+        """Begin to change every row of these places, once. If `fresh`, they count as zeros."""
+        old = self.versions * np.uint32(not fresh)
+        self.versions[places] = self._newest = max(int(self.versions.max()), self._newest) + 1
+        return Update(self, old, self._newest)
 
-        Those of a ledger that are left `with_dues` get an odd version.
-        """
-        old, new = self.versions * np.uint32(not fresh), (int(self.versions.max()) | 1) + 1
-        self.versions[places] = new + with_dues
-        return Update(self, old, new)
+    def forget(self, places: np.ndarray | slice = slice(None)) -> None:
+        """From the next update on, these places count as zeros."""
+        self.versions[places] = 0
 
     def is_sound(self, kept: np.ndarray, first_place: int) -> bool:
         """Whether these places match their checksums. Nothing is changed."""
@@ -162,7 +157,7 @@ class Update:
 
     def sender(self, kept: np.ndarray, codes: Codes, origin: tuple[int, int] = (0, 0)) -> Port:
         """`codes = round(values - kept)`, `kept += codes`, and `values = kept`."""
-        return codes._port(_SEND, self._arguments(kept, origin))
+        return codes._port(_SEND, self.part(kept, origin))
 
     def payer(
         self,
@@ -172,23 +167,24 @@ class Update:
         takes_momentum: bool,
         origin: tuple[int, int] = (0, 0),
         packed: bool = False,
+        dues: tuple | None = None,
     ) -> Port:
-        """Settles a `LEDGER` by each place's float32 `terms` (`turns/ledger.py`), into `codes`.
+        """Moves entries by each place's float32 `terms` (`turns/ledger.py`), into `codes`.
 
-        Unless it `takes_momentum`, that counts as zero.
-        If `packed`, `kept` holds only the codes' places, in their slots.
+        Unless it `takes_momentum`, that counts as zero. The `dues` are a `part` of a table of
+        debts and marks, which only places that take turns touch.
         """
-        table = self._arguments(kept, origin, len(codes.slots) if packed else None)
-        return codes._port(_PAY, table, terms, takes_momentum)
+        table = self.part(kept, origin, packed)
+        return codes._port(_PAY, table, terms, takes_momentum, dues=dues)
 
     def adder(
         self, kept: np.ndarray, origin: tuple[int, int] = (0, 0), transient: float = 0.0
     ) -> Port:
         """`kept += values`, and `values = kept + transient * values`."""
         shape = len(kept), kept.shape[1], math.ceil(self._table.width / PIECE)
-        table = self._arguments(kept, origin)
+        table = self.part(kept, origin)
         return _codes.port(
-            _ADD, shape, _NO_CODES, table, (None, transient, False, Repayment()), None
+            _ADD, shape, _NO_CODES, table, None, (None, transient, False, Repayment()), None
         )
 
     def answerer(
@@ -200,7 +196,7 @@ class Update:
         It adds the values' squares to `figures[row, 0]`, and a signed sample of one in `PIECE` to
         `figures[row, 1]`. Threads may share it, if each has its own rows.
         """
-        table = None if kept is None else self._arguments(kept, (0, 0))
+        table = None if kept is None else self.part(kept, (0, 0))
         return codes._port(_ANSWER, table, figures, repayment=repayment)
 
     def trend(self, kept: np.ndarray, factors: np.ndarray, origin: tuple[int, int]) -> tuple:
@@ -211,7 +207,7 @@ class Update:
         Both ends must give the same factors, and then hold the same bits. A writer whose piece is
         damaged does without it, and says so in the codes. A reader can only note the damage.
         """
-        return self._arguments(kept, origin), factors[origin[0] : origin[0] + len(kept)]
+        return self.part(kept, origin), factors[origin[0] : origin[0] + len(kept)]
 
     def twin(self) -> "Update":
         """The same change to another copy of the table."""
@@ -221,12 +217,11 @@ class Update:
         if self.damaged.any():
             raise Damaged(f"{what} did not match its checksum")
 
-    def _arguments(
-        self, kept: np.ndarray, origin: tuple[int, int], packed_from: int | None = None
-    ) -> tuple:
-        places = slice(origin[0], origin[0] + (packed_from or len(kept)))
+    def part(self, kept: np.ndarray, origin: tuple[int, int], packed: bool = False) -> tuple:
+        """As a port takes it. If `packed`, `kept` holds only the codes' places, in their slots."""
+        places = slice(origin[0], None if packed else origin[0] + len(kept))
         versions = self._old[places], self._new
-        return self._table.bits, kept, *versions, self.damaged[places], origin, bool(packed_from)
+        return self._table.bits, kept, *versions, self.damaged[places], origin, packed
 
 
 def flat_rows(array: np.ndarray) -> np.ndarray:

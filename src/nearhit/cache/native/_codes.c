@@ -14,7 +14,7 @@ typedef struct Coder {
     float repaid, on_debt, on_owed;  /* an ANSWER's `Repayment` */
     const struct Coder *also;        /* more codes, for OPEN to add */
     Pieces codes;
-    Table table, trend;
+    Table table, dues, trend;
     PyObject *held;
     Py_buffer views[ARRAYS];
 } Coder;
@@ -23,56 +23,39 @@ INLINE Py_ssize_t slot_of(const Coder *c, Where at) { return ((int32_t *)c->view
 
 INLINE char *codes_at(const Coder *c, Where at) { return address(&c->codes, slot_of(c, at), at); }
 
-INLINE char *kept_at(const Coder *c, Where at) {
-    return address(&c->table.pieces, c->table.packed ? slot_of(c, at) : at.place, at);
+INLINE char *piece_of(const Coder *c, const Table *t, Where at) {
+    return address(&t->pieces, t->packed ? slot_of(c, at) : at.place, at);
 }
 
 #include "rounding.h"
 
 #include "ledger.h"
 
-INLINE void load_kept(const char *kept, float *restrict values, const int bits) {
-    if (bits == WHOLE) EACH_VALUE values[i] = ((const Float *)kept)[i];
-    else widen((const Bits *)kept, *(const Float *)(kept + PIECE / 8 * bits), values, bits);
-}
-
-INLINE void store_kept(const Coder *c, Where at, char *kept, const float *restrict values, const int bits) {
-    if (bits == WHOLE) return seal(&c->table, at, c->table.version, kept, values, WHOLE);
-    _Alignas(64) char made[2 * PIECE + 4];
-    const float unit = largest(values) * (1 / (bits == 16 ? 32767.0f : 127.0f));
-    narrow(values, inverse_of(unit), (Bits *)made, bits);
-    *(Float *)(made + PIECE / 8 * bits) = unit;
-    seal(&c->table, at, c->table.version, kept, made, bits);
-}
-
-INLINE int update(const Coder *c, Where at, float *restrict given, const int action, const int bits) {
-    _Alignas(64) float old[PIECE], values[PIECE];
-    if (action == SEND && slot_of(c, at) < 0) return 0;
-    if (!bits) return encode(c, at, given, codes_at(c, at)), 1;
-    char *kept = kept_at(c, at);
-    load_kept(to_build_on(&c->table, at, kept, bits), old, bits);
-    if (action == SEND) {
-        EACH_VALUE values[i] = given[i] - old[i];
-        encode(c, at, values, codes_at(c, at));
-    }
-    if (bits != WHOLE) __asm__("" : "+m"(old)); /* or only one end might fuse its product with this sum */
-    const float transient = c->transient;
-    EACH_VALUE values[i] = (action == ADD ? given : values)[i] + old[i];
-    if (action == ADD && transient) EACH_VALUE given[i] = values[i] + transient * given[i];
-    else EACH_VALUE given[i] = values[i];
-    store_kept(c, at, kept, values, bits);
+FOR_EACH_CPU static int pass_send(const Port *port, Where at, float *restrict given) {
+    const Coder *c = (const Coder *)port;
+    if (slot_of(c, at) < 0) return 0;
+    if (!c->table.bits) return encode(c, at, given, codes_at(c, at)), 1;
+    char *kept = piece_of(c, &c->table, at);
+    const Float *old = (const Float *)to_build_on(&c->table, at, kept, WHOLE);
+    EACH_VALUE given[i] -= old[i];
+    encode(c, at, given, codes_at(c, at));
+    EACH_VALUE given[i] += old[i];
+    seal(&c->table, at, kept, given, WHOLE);
     return 1;
 }
 
-INLINE int update_any(const Port *port, Where at, float *values, const int action) {
+FOR_EACH_CPU static int pass_add(const Port *port, Where at, float *restrict given) {
     const Coder *c = (const Coder *)port;
-    if (c->table.bits == 16) return update(c, at, values, action, 16);
-    if (c->table.bits == WHOLE) return update(c, at, values, action, WHOLE);
-    return c->table.bits || action == ADD ? update(c, at, values, action, 8) : update(c, at, values, action, 0);
+    _Alignas(64) float sums[PIECE];
+    char *kept = address(&c->table.pieces, at.place, at);
+    const Float *old = (const Float *)to_build_on(&c->table, at, kept, WHOLE);
+    const float transient = c->transient;
+    EACH_VALUE sums[i] = given[i] + old[i];
+    if (transient) EACH_VALUE given[i] = sums[i] + transient * given[i];
+    else EACH_VALUE given[i] = sums[i];
+    seal(&c->table, at, kept, sums, WHOLE);
+    return 1;
 }
-
-FOR_EACH_CPU static int pass_send(const Port *p, Where at, float *v) { return update_any(p, at, v, SEND); }
-FOR_EACH_CPU static int pass_add(const Port *p, Where at, float *v) { return update_any(p, at, v, ADD); }
 
 FOR_EACH_CPU static int pass_open(const Port *port, Where at, float *values) {
     _Alignas(64) float more[PIECE];
@@ -89,37 +72,32 @@ static int touches(const Port *port, Where at, int pieces, Span spans[MOST_SPANS
     const Coder *c = (const Coder *)port;
     while (c && c->action != ADD && slot_of(c, at) < 0) c = c->also;
     if (!c) return 0;
-    const Pieces *kept = &c->table.pieces, *trend = &c->trend.pieces;
+    const Table *tables[] = {&c->table, &c->trend, uses_dues(c, at) ? &c->dues : NULL};
     Span *next = spans;
     if (c->action != ADD) *next++ = (Span){codes_at(c, at), pieces * c->codes.piece, c->codes.row};
-    if (c->table.bits) *next++ = (Span){kept_at(c, at), pieces * kept->piece, kept->row};
-    if (c->trend.bits) *next++ = (Span){trend_at(c, at), pieces * trend->piece, trend->row};
-    if (c->action == PAY && uses_dues(c, at)) *next++ = (Span){dues_at(c, at), pieces * kept_bytes(DUES), kept->row};
+    for (int i = 0; i < 3; i++)
+        if (tables[i] && tables[i]->bits)
+            *next++ = (Span){piece_of(c, tables[i], at), pieces * tables[i]->pieces.piece, tables[i]->pieces.row};
     return next - spans;
 }
 
 static void release(PyObject *capsule) {
     Coder *c = PyCapsule_GetPointer(capsule, PORT_NAME);
     for (int i = 0; i < ARRAYS; i++) PyBuffer_Release(c->views + i);
-    release_table(&c->table), release_table(&c->trend);
+    release_table(&c->table), release_table(&c->dues), release_table(&c->trend);
     Py_XDECREF(c->held), PyMem_Free(c);
-}
-
-static int has_its_table(const Coder *c) {
-    const int bits = c->table.bits, is_plain = bits == 8 || bits == 16 || bits == WHOLE;
-    if (c->action == PAY) return bits == LEDGER;
-    if (c->action == ADD) return is_plain && !c->table.packed;
-    return !bits || (c->action == ANSWER ? bits == OWED : c->action == SEND && is_plain);
 }
 
 static int is_usable(const Coder *c) {
     const Py_buffer *v = c->views;
     const Port *p = &c->port;
     const Py_ssize_t slots = v[CODES].obj && v[CODES].ndim ? v[CODES].shape[0] : 0;
-    int usable = has_its_table(c) && fits(&c->table, p, slots) && fits(&c->trend, p, slots);
+    int usable = fits(&c->table, c->action == ANSWER ? OWED : WHOLE, p, slots) && fits(&c->trend, TREND, p, slots);
+    usable &= fits(&c->dues, DUES, p, slots) && (c->action == PAY || !c->dues.bits);
+    if (c->action == PAY || c->action == ADD) usable &= c->table.bits && (c->action == PAY || !c->table.packed);
     if (c->action == ANSWER) usable &= v[FIGURES].len == 16 * p->rows;
     if (c->action == PAY) usable &= v[FIGURES].len == (Py_ssize_t)sizeof(Terms) * p->places;
-    if (c->trend.bits) usable &= c->trend.bits == 8 && !c->trend.packed && v[FACTORS].len == 4 * TREND_FACTORS * p->places;
+    if (c->trend.bits) usable &= v[FACTORS].len == 4 * TREND_FACTORS * p->places;
     if (c->action != ADD) {
         usable &= 1ull << c->bits % 64 & 0x10001157Cull && holds(v + CODES, p, slots, code_bytes(c->bits));
         usable &= v[SLOTS].len == 4 * p->places;
@@ -133,9 +111,10 @@ static PyObject *port(PyObject *self, PyObject *args) {
     Coder *c = PyMem_Calloc(1, sizeof(Coder));
     PyObject *capsule = c ? PyCapsule_New(c, PORT_NAME, release) : PyErr_NoMemory(), *a[ARRAYS], *also;
     int made = capsule && PyArg_ParseTuple(
-        args, "i(nnn)(iOOO(O&O))O&(Ofp(fff))O", &c->action, &c->port.places, &c->port.rows, &c->port.pieces,
+        args, "i(nnn)(iOOO(O&O))O&O&(Ofp(fff))O", &c->action, &c->port.places, &c->port.rows, &c->port.pieces,
         &c->bits, a + CODES, a + SLOTS, a + UNITS, take_table, &c->trend, a + FACTORS, take_table, &c->table,
-        a + FIGURES, &c->transient, &c->port.takes_momentum, &c->repaid, &c->on_debt, &c->on_owed, &also);
+        take_table, &c->dues, a + FIGURES, &c->transient, &c->port.takes_momentum,
+        &c->repaid, &c->on_debt, &c->on_owed, &also);
     for (int i = 0; made && i < ARRAYS; i++)
         made = a[i] == Py_None || !PyObject_GetBuffer(a[i], c->views + i, i == CODES ? PyBUF_STRIDED : PyBUF_CONTIG);
     if (made) {
@@ -146,8 +125,6 @@ static PyObject *port(PyObject *self, PyObject *args) {
     }
     if (made && is_usable(c)) {
         c->codes = pieces_of(c->views + CODES, code_bytes(c->bits));
-        c->table.pieces = pieces_of(&c->table.array, kept_bytes(c->action == PAY ? WHOLE : c->table.bits));
-        c->trend.pieces = pieces_of(&c->trend.array, kept_bytes(8));
         return capsule;
     }
     if (made) PyErr_SetString(PyExc_ValueError, "the port's arrays do not match");
@@ -190,11 +167,8 @@ static PyObject *pass_rows(PyObject *self, PyObject *args) {
 FOR_EACH_CPU static void verify_pieces(const Coder *c) {
     for (Where at = {0}; at.place < c->port.places; at.place++)
         for (at.row = 0; at.row < c->port.rows; at.row++)
-            for (at.piece = 0; at.piece < c->port.pieces; at.piece++) {
-                const char *kept = kept_at(c, at);
-                if (c->table.bits == 16) to_build_on(&c->table, at, kept, 16);
-                else c->table.bits == 8 ? to_build_on(&c->table, at, kept, 8) : to_build_on(&c->table, at, kept, WHOLE);
-            }
+            for (at.piece = 0; at.piece < c->port.pieces; at.piece++)
+                to_build_on(&c->table, at, address(&c->table.pieces, at.place, at), WHOLE);
 }
 
 /* Notes which places of an adder's table are damaged, and changes nothing in it. */

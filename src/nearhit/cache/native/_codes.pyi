@@ -7,6 +7,7 @@ def port(
     shape: tuple[int, int, int],
     codes: tuple[Any, ...],
     table: tuple[Any, ...] | None,
+    dues: tuple[Any, ...] | None,
     more: tuple[np.ndarray | None, float, bool, tuple[float, float, float]],
     also: object,
     /,

@@ -46,20 +46,22 @@ INLINE void add_planes(const uint8_t *from, uint16_t *folded, int first, int cou
     EACH_VALUE folded[i] |= (uint16_t)(((uint8_t *)bytes)[i] << first);
 }
 
-/* The unary bits of each octet of integers. False if one has too many. */
+/* The unary bits of each octet of integers. False if half of one has too many. */
 INLINE int make_octets(const uint16_t *folded, int low, uint64_t *restrict octets, uint64_t *restrict lengths) {
     _Alignas(64) uint8_t steps[PIECE];
+    _Alignas(64) uint32_t halves[2 * OCTETS], sizes[2 * OCTETS];
     EACH_VALUE steps[i] = (folded[i] >> low) + 1;
-    uint64_t excess = 0;
-#pragma omp simd reduction(| : excess)
-    for (int i = 0; i < OCTETS; i++) {
-        uint64_t ends = ((Long *)steps)[i], ones = 0;
-        ends += ends << 8, ends += ends << 16, ends += ends << 32;
-        UNROLLED for (int j = 0; j < 8; j++) ones = (ones | 1) << (((Long *)steps)[i] >> (56 - 8 * j) & 63);
-        octets[i] = ones >> 1, lengths[i] = ends >> 56;
-        excess |= ((lengths[i] - 1) & 255) + (64 - LONGEST_OCTET); /* 256 reads as 0 */
+    uint32_t excess = 0;
+    for (int i = 0; i < 2 * OCTETS; i++) {
+        uint32_t four = ((Bits *)steps)[i], ends = four * 0x01010101u, ones = 0;
+        UNROLLED for (int j = 0; j < 4; j++) ones = (ones | 1) << (four >> (24 - 8 * j) & 31);
+        halves[i] = ones >> 1, sizes[i] = ends >> 24, excess |= sizes[i] + (31 - LONGEST_OCTET / 2);
     }
-    return excess < 64;
+    for (int i = 0; i < OCTETS; i++) {
+        const uint64_t both = ((Long *)halves)[i], size = ((Long *)sizes)[i];
+        octets[i] = (uint32_t)both | both >> 32 << (size & 31), lengths[i] = (uint32_t)size + (size >> 32);
+    }
+    return excess < 32;
 }
 
 INLINE uint8_t *write_piece(uint8_t *to, const char *codes, uint32_t last_head, const int bits) {
@@ -79,7 +81,7 @@ INLINE uint8_t *write_piece(uint8_t *to, const char *codes, uint32_t last_head, 
     *(Short *)to = head_of(codes), to += HEAD * is_new;
     if (!any) return *first = ZEROS | NEW * is_new, to;
 
-    /* The best for this mean, unless an octet's length might not fit a byte. */
+    /* The best for this mean, unless the length of four integers might not fit a byte. */
     const int by_mean = 31 - __builtin_clz((sum + narrow_sum + 64) / 262 * 2 + 1);
     int low = Py_MAX(by_mean, 32 - __builtin_clz(any) - 5);
     while (!make_octets(folded, low, octets, lengths)) low++;

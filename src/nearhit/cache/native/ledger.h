@@ -21,29 +21,21 @@ typedef struct {
 enum { GAP, PUSH, DEBT, MARK, SENT, TERMS };
 typedef float Terms[3][TERMS];
 
-/* A place's version is odd if it has dues. It gets none unless their terms take in what is sent. */
-INLINE int has_dues(const Coder *c, Where at) { return version_at(&c->table, at) & 1; }
-
+/* A place gets no dues unless their terms take in what is sent. */
 INLINE int gets_dues(const Coder *c, Where at) { return ((const Terms *)c->views[FIGURES].buf)[at.place][1][SENT] != 0; }
 
-INLINE int uses_dues(const Coder *c, Where at) { return has_dues(c, at) || gets_dues(c, at); }
-
-INLINE char *dues_at(const Coder *c, Where at) {
-    return kept_at(c, at) + (c->port.pieces - at.piece) * kept_bytes(WHOLE) + at.piece * kept_bytes(DUES);
-}
+INLINE int uses_dues(const Coder *c, Where at) { return c->dues.bits && (version_at(&c->dues, at) || gets_dues(c, at)); }
 
 INLINE void pay(const Coder *c, Where at, const float *restrict given, const int with_dues) {
     _Alignas(64) static const float no_momentum[PIECE];
-    static const Dues no_dues;
     _Alignas(64) float entry[PIECE], sent[PIECE], next[2][PIECE];
-    char *kept = kept_at(c, at);
+    char *kept = piece_of(c, &c->table, at);
     const Float *old = (const Float *)to_build_on(&c->table, at, kept, WHOLE);
-    const Dues *dues = &no_dues;
-    if (with_dues && has_dues(c, at)) dues = (const Dues *)to_build_on(&c->table, at, dues_at(c, at), DUES);
     const float *push = c->port.takes_momentum ? given + MOMENTUM : no_momentum;
     const float (*t)[TERMS] = ((const Terms *)c->views[FIGURES].buf)[at.place];
 #define SUM(row) (t[row][GAP] * gap + t[row][PUSH] * push[i] + t[row][DEBT] * debt + t[row][MARK] * mark)
     if (with_dues) {
+        const Dues *dues = (const Dues *)to_build_on(&c->dues, at, piece_of(c, &c->dues, at), DUES);
         widen(dues->levels[0], dues->units[0], next[0], 8), widen(dues->levels[1], dues->units[1], next[1], 8);
         EACH_VALUE {
             const float gap = given[i] - (entry[i] = old[i]), debt = next[0][i], mark = next[1][i];
@@ -53,16 +45,15 @@ INLINE void pay(const Coder *c, Where at, const float *restrict given, const int
     if (c->bits == WHOLE) EACH_VALUE sent[i] = (entry[i] + sent[i]) - entry[i];
     encode(c, at, sent, codes_at(c, at));
     EACH_VALUE entry[i] += sent[i];
-    const uint32_t version = c->table.version + (with_dues && gets_dues(c, at));
-    seal(&c->table, at, version, kept, entry, WHOLE);
-    if (!(with_dues && version & 1)) return;
+    seal(&c->table, at, kept, entry, WHOLE);
+    if (!with_dues || !gets_dues(c, at)) return;
     _Alignas(64) Dues made;
     for (int part = 0; part < 2; part++) {
         int32_t top = 0;
         EACH_VALUE top = larger(top, next[part][i] += t[1 + part][SENT] * sent[i]);
         narrow(next[part], inverse_of(made.units[part] = raised(of_bits(top) * (1 / MOST_LEVEL), 0xFFFF)), made.levels[part], 8);
     }
-    seal(&c->table, at, version, dues_at(c, at), &made, DUES);
+    seal(&c->dues, at, piece_of(c, &c->dues, at), &made, DUES);
 }
 
 FOR_EACH_CPU static int pass_pay(const Port *port, Where at, float *given) {
@@ -94,7 +85,7 @@ FOR_EACH_CPU static int pass_answer(const Port *port, Where at, float *restrict 
 
     _Alignas(64) float due[PIECE], debt[PIECE], sent[PIECE];
     _Alignas(64) Owed made;
-    char *kept = kept_at(c, at);
+    char *kept = piece_of(c, &c->table, at);
     const Owed *old = (const Owed *)to_build_on(&c->table, at, kept, OWED);
     const float unit = old->unit, repaid = c->repaid, on_debt = c->on_debt * DEBT_UNITS * unit, on_owed = c->on_owed;
     widen(old->levels, unit, due, 16);
@@ -107,6 +98,6 @@ FOR_EACH_CPU static int pass_answer(const Port *port, Where at, float *restrict 
     EACH_VALUE top = larger(top, due[i] -= sent[i]), top = larger(top, debt[i] += due[i]);
     const float inverse = inverse_of(made.unit = of_bits(top) * (1 / 32767.0f));
     narrow(due, inverse, made.levels, 16), narrow(debt, inverse * (1 / DEBT_UNITS), made.debt, 8);
-    seal(&c->table, at, c->table.version, kept, &made, OWED);
+    seal(&c->table, at, kept, &made, OWED);
     return 1;
 }

@@ -71,8 +71,6 @@ INLINE void decode_scaled(float *restrict values, const char *codes, int bits) {
 
 static const Trend no_trend;
 
-INLINE char *trend_at(const Coder *c, Where at) { return address(&c->trend.pieces, at.place, at); }
-
 INLINE float factor(const Coder *c, Where at, int which) {
     return shortened(((const float *)c->views[FACTORS].buf)[TREND_FACTORS * at.place + which]);
 }
@@ -81,27 +79,28 @@ INLINE float factor(const Coder *c, Where at, int which) {
 INLINE void follow(const Coder *c, Where at, float *restrict values, const char *restrict codes,
                    const Trend *restrict old, const int bits) {
     const float unit = of_bits((head_of(codes) & ~(STEPPED | GUESSED)) << 16);
-    if (!c->trend.bits) return widen((const Bits *)(codes + HEAD), unit, values, bits);
+    const Bits *restrict words = (const Bits *)(codes + HEAD);
+    if (!c->trend.bits) return widen(words, unit, values, bits);
     _Alignas(64) float counts[PIECE], next[PIECE];
     _Alignas(64) Trend trend;
     const float guess = factor(c, at, TO_GUESS) * old->unit, kept = factor(c, at, TO_KEEP) * old->unit;
     const float learned = shortened(factor(c, at, TO_LEARN) * unit);
     int32_t top = 0;
-    widen((const Bits *)(codes + HEAD), 1, counts, bits);
+    if (bits > 8) widen(words, 1, counts, bits);
     EACH_IN_WORDS(8) {
-        const float level = level_in(old->levels[w], part, 8);
-        values[i] = level * guess + counts[i] * unit;
-        top = larger(top, next[i] = level * kept + counts[i] * learned);
+        const float level = level_in(old->levels[w], part, 8), count = bits > 8 ? counts[i] : level_in(words[w], part, 8);
+        values[i] = level * guess + count * unit;
+        top = larger(top, next[i] = level * kept + count * learned);
     }
     trend.unit = raised(of_bits(top) * (1 / 127.0f), 0x7FFFFF);
     narrow(next, trend.unit ? of_bits(0x7F000000 - magnitude(trend.unit)) : 0, trend.levels, 8);
-    seal(&c->trend, at, c->trend.version, trend_at(c, at), &trend, 8);
+    seal(&c->trend, at, piece_of(c, &c->trend, at), &trend, TREND);
 }
 
 /* A piece that doesn't fit its room gets a larger unit. One whose trend is damaged goes without. */
 INLINE void encode_stepped(const Coder *c, Where at, float *restrict values, char *restrict codes, const int bits) {
-    const char *found = c->trend.bits ? to_build_on(&c->trend, at, trend_at(c, at), 8) : NULL;
-    const int is_guessed = found && found == trend_at(c, at);
+    const char *found = c->trend.bits ? to_build_on(&c->trend, at, piece_of(c, &c->trend, at), TREND) : NULL;
+    const int is_guessed = found && found == piece_of(c, &c->trend, at);
     const Trend *restrict old = is_guessed ? (const Trend *)found : &no_trend;
     const float guess = is_guessed ? factor(c, at, TO_GUESS) * old->unit : 0;
     int32_t top = 0;
@@ -109,16 +108,15 @@ INLINE void encode_stepped(const Coder *c, Where at, float *restrict values, cha
     float unit = raised(((float *)c->views[UNITS].buf)[at.place], 0x1FFFF);
     const float most = (1 << (bits - 1)) - 1;
     if (__builtin_expect(!(of_bits(top) <= most * unit), 0)) unit = raised(of_bits(top) / most, 0x1FFFF);
-    _Alignas(64) char made[64 + 2 * PIECE], *piece = made + 64 - HEAD;
-    *(Short *)piece = *(Short *)codes = magnitude(unit) >> 16 | STEPPED | is_guessed * GUESSED;
-    narrow(values, unit ? 1 / unit : 0, (Bits *)(piece + HEAD), bits);
-    for (int w = 0; w < PIECE * bits / 32; w++) ((Bits *)(codes + HEAD))[w] = ((Bits *)(piece + HEAD))[w];
-    follow(c, at, values, piece, old, bits);
+    *(Short *)codes = magnitude(unit) >> 16 | STEPPED | is_guessed * GUESSED;
+    narrow(values, unit ? 1 / unit : 0, (Bits *)(codes + HEAD), bits);
+    follow(c, at, values, codes, old, bits);
 }
 
 INLINE void decode_stepped(const Coder *c, Where at, float *restrict values, const char *restrict codes) {
     const Trend *old = &no_trend;
-    if (head_of(codes) & GUESSED && c->trend.bits) old = (const Trend *)to_build_on(&c->trend, at, trend_at(c, at), 8);
+    if (head_of(codes) & GUESSED && c->trend.bits)
+        old = (const Trend *)to_build_on(&c->trend, at, piece_of(c, &c->trend, at), TREND);
     c->bits == 8 ? follow(c, at, values, codes, old, 8) : follow(c, at, values, codes, old, 16);
 }
 

@@ -3,10 +3,7 @@
 #include "crc32c.h"
 #include "piece.h"
 
-#include <stdlib.h>
-
-/* The bits for each value, besides 8, 16 and WHOLE. A LEDGER's row has WHOLE pieces, then DUES. */
-enum { OWED = 24, LEDGER = 48, DUES = -16 };
+enum { TREND = 8, DUES = 16, OWED = 24 }; /* the bits for each value, besides WHOLE */
 
 /* Where the pieces of an array [places, rows, bytes] lie. */
 typedef struct {
@@ -24,12 +21,10 @@ typedef struct {
 } Table;
 
 /* Floats, or else integers and then their unit, or two units. */
-INLINE size_t kept_bytes(int bits) {
-    return PIECE / 8 * abs(bits) + (bits == WHOLE ? 4 : bits == DUES ? 12 : bits == LEDGER ? 16 : 8);
-}
+INLINE size_t kept_bytes(int bits) { return PIECE / 8 * bits + (bits == WHOLE ? 4 : bits == DUES ? 12 : 8); }
 
 INLINE Pieces pieces_of(const Py_buffer *view, size_t bytes) {
-    return view->obj ? (Pieces){view->buf, view->strides[0], view->strides[1], bytes} : (Pieces){0};
+    return view->obj && view->ndim == 3 ? (Pieces){view->buf, view->strides[0], view->strides[1], bytes} : (Pieces){0};
 }
 
 INLINE char *address(const Pieces *p, Py_ssize_t place, Where at) {
@@ -43,7 +38,7 @@ INLINE uint32_t version_at(const Table *t, Where at) { return ((uint32_t *)t->ve
  * date or was never written. Each step of a CRC waits for the last, so four run side by side. Odd
  * factors lose nothing of any one, and keep like errors in two from cancelling. */
 INLINE uint32_t checksum(const Table *t, Where at, uint32_t version, const char *kept, const int bits) {
-    const int quarter = PIECE * abs(bits) / 256;
+    const int quarter = PIECE * bits / 256;
     const Long *words = (const Long *)kept, *units = words + 4 * quarter;
     uint64_t a = crc32c(UINT32_MAX, (uint64_t)version << 32 | (uint32_t)(t->origin.place + at.place));
     uint64_t b = crc32c(UINT32_MAX, (uint64_t)(t->origin.row + at.row) << 32 | (uint32_t)at.piece);
@@ -68,11 +63,11 @@ INLINE const char *to_build_on(const Table *t, Where at, const char *kept, const
 
 /* Writes a piece that was `made` in aligned memory. A checksum of the table's own bytes would wait
  * for stores that straddle cache lines. */
-INLINE void seal(const Table *t, Where at, uint32_t version, char *restrict kept, const void *restrict made, const int bits) {
+INLINE void seal(const Table *t, Where at, char *restrict kept, const void *restrict made, const int bits) {
     const int words = kept_bytes(bits) / 4 - 1;
 #pragma omp simd
     for (int i = 0; i < words; i++) ((Bits *)kept)[i] = ((const Bits *)made)[i];
-    ((Bits *)kept)[words] = checksum(t, at, version, made, bits);
+    ((Bits *)kept)[words] = checksum(t, at, t->version, made, bits);
 }
 
 /* Whether `view` is [places, rows, bytes], with room in each row for the port's pieces. */
@@ -86,15 +81,17 @@ static int holds(const Py_buffer *view, const Port *port, Py_ssize_t places, siz
 static int take_table(PyObject *given, Table *t) {
     PyObject *array, *versions, *damaged;
     if (given == Py_None) return 1;
-    return PyArg_ParseTuple(given, "iOOIO(Li)p", &t->bits, &array, &versions, &t->version, &damaged,
-                            &t->origin.place, &t->origin.row, &t->packed) &&
-           !PyObject_GetBuffer(array, &t->array, PyBUF_STRIDED) &&
-           !PyObject_GetBuffer(versions, &t->versions, PyBUF_CONTIG) &&
-           !PyObject_GetBuffer(damaged, &t->damaged, PyBUF_CONTIG);
+    const int taken = PyArg_ParseTuple(given, "iOOIO(Li)p", &t->bits, &array, &versions, &t->version, &damaged,
+                                       &t->origin.place, &t->origin.row, &t->packed) &&
+                      !PyObject_GetBuffer(array, &t->array, PyBUF_STRIDED) &&
+                      !PyObject_GetBuffer(versions, &t->versions, PyBUF_CONTIG) &&
+                      !PyObject_GetBuffer(damaged, &t->damaged, PyBUF_CONTIG);
+    if (taken) t->pieces = pieces_of(&t->array, kept_bytes(t->bits));
+    return taken;
 }
 
-static int fits(const Table *t, const Port *port, Py_ssize_t slots) {
-    return !t->bits || (holds(&t->array, port, t->packed ? slots : port->places, kept_bytes(t->bits)) &&
+static int fits(const Table *t, int bits, const Port *port, Py_ssize_t slots) {
+    return !t->bits || (t->bits == bits && holds(&t->array, port, t->packed ? slots : port->places, kept_bytes(bits)) &&
                         t->damaged.len == port->places && t->versions.len == 4 * port->places);
 }
 

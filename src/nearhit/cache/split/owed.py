@@ -23,17 +23,11 @@ from nearhit.cache.local.codes import (
     Port,
     Repayment,
     Table,
-    kept_bytes,
     pass_rows,
 )
 
 Operate = Callable[[Port, Port], None]
 """Applies the operator to the values that one port gives, and hands the result to the other."""
-
-
-def owed_bytes(width: int) -> int:
-    """For each row of a location."""
-    return kept_bytes(width, OWED)
 
 
 def notes_shape(rows: int) -> tuple[int]:
@@ -52,7 +46,7 @@ def answer(
 ) -> tuple[float, float]:
     """Answer one location. Returns the squared norms of the answer and, roughly, of its result.
 
-    `owed[rows, owed_bytes]` and `notes` start as zeros. A whole reply needs no `owed`.
+    `owed`, an `OWED` table's bytes, and `notes` start as zeros. A whole reply needs no `owed`.
     `fresh` says that the nodes start again from zero.
     Raises `Damaged`.
     """

@@ -28,7 +28,11 @@ from nearhit.cache.turns.allowance import Allowance, Moment
 from nearhit.cache.turns.ledger import TRANSIENT, KeyLedger, Momenta, Turn
 
 _SHARE_ON_LINKS = 0.5
-"""Of the allowed rounding, to set the bits where a piece that needs fewer travels with fewer."""
+"""Of the allowed rounding, to set the room of stepped codes. It leaves some for large pieces."""
+_SHARE_WITH_TRENDS = 2.0
+_STEADY_MOMENTUM = 0.85
+_LEARNING = 3  # iterations
+"""From that momentum on, and once they have learned, trends leave under a quarter of a change."""
 _SHARE_ON_DISK = 1.4
 """The same where all bits count. The next width up loses about half an octave less than this."""
 _WEAK_DAMPING = 0.3
@@ -70,7 +74,8 @@ class Planner:
     """One solve's decisions. Every node calls `measure`, sums, and calls `judge` with the total.
 
     `momentum` gives that at the end of an iteration, and `norm` is the operator's. Misses are
-    rounded within the `allowance`, if there is one, and piece by piece if they `cross_links`.
+    rounded within the `allowance`, if there is one, and to steps if they `cross_links`, whose ends
+    may keep trends.
     Unrounded steps go past the entries while none could lead.
     """
 
@@ -82,6 +87,7 @@ class Planner:
         norm: float,
         allowance: Allowance | None = None,
         cross_links: bool = False,
+        has_trends: bool = False,
     ) -> None:
         self.hits: list[np.ndarray] = []
         self.audits: list[tuple[int, float]] = []
@@ -90,7 +96,7 @@ class Planner:
         """The plan for the iteration after the one that was judged last."""
         self._gate, self._tolerance, self._norm = rests, tolerance, norm
         self._momentum = lru_cache(4)(momentum)
-        self._allowance, self._cross_links = allowance, cross_links
+        self._allowance, self._cross_links, self._has_trends = allowance, cross_links, has_trends
         self._count = count = len(rests.may_rest)
         self._none = np.zeros(count, bool)
         self._keys: list[np.ndarray] = []  # this node's share, and its differences in time
@@ -218,7 +224,7 @@ class Planner:
         distance = np.maximum(inputs.distance, (1 + turn.leads) * inputs.step)
         step = math.sqrt(np.mean(inputs.step**2))
         errors = self._allowance.errors(distance, inputs.at, step)
-        bits = self._bits(distance[missed], self._gain[missed], errors[:, missed])
+        bits = self._bits(distance[missed], self._gain[missed], errors[:, missed], turn)
         if max(bits) == WHOLE:
             return Plan(places, bits, turn)
         if not self._cross_links:
@@ -227,9 +233,11 @@ class Planner:
         bits = Bits(*(narrow if each <= narrow else wide for each in bits))
         return Plan(places, bits, turn, errors=errors, stepped=errors * [[1], [self._norm]])
 
-    def _bits(self, distance: np.ndarray, gain: np.ndarray, errors: np.ndarray) -> Bits:
+    def _bits(self, distance: np.ndarray, gain: np.ndarray, errors: np.ndarray, turn: Turn) -> Bits:
         """The fewest with which these misses keep to their errors on the whole, and any spare."""
         share = _SHARE_ON_LINKS if self._cross_links else _SHARE_ON_DISK
+        is_steady = turn.momenta.now > _STEADY_MOMENTUM and self._since_fresh >= _LEARNING
+        share = _SHARE_WITH_TRENDS if self._has_trends and is_steady else share
         with np.errstate(all="ignore"):
             excess = np.where(distance == 0, 0, np.array([distance, distance * gain]) / errors)
             inputs, answers = np.sqrt(np.mean(excess**2, axis=1))

@@ -195,7 +195,7 @@ class MemoryNeeds:
             planes=size(declared.planes),
             solver=solves * size(*declared.state(0)),
             totals=cached * solves * size(declared.gradient),
-            held=cached * solves * size(declared.held),
+            held=cached * solves * size(declared.held, declared.dues),
             owed=cached * solves * size(declared.owed),
             trends=cached * solves * size(*declared.held_trends, *declared.owned_trends),
             keys=scratch.keys,
@@ -318,7 +318,7 @@ class MemoryNeeds:
         if self.cached:  # each solve reads one stack, fills one, and keeps those of its replays
             held = self.held // self.solves
             padded = (2 + budget.postponed) * padding(held, budget.stack_block)
-            padded += padding(held, budget.held_block)
+            padded += 2 * padding(held, budget.held_block)  # entries and dues
             kept = bool(budget.postponed) * int(MOST_KEPT * (self.solver + self.totals))
             stacks = max(stacks, 2 * self.held + kept + self.solves * padded)
         passing = max(self.spectra + self.frames + self.planes, self.kernels + stacks)

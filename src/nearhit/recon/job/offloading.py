@@ -109,7 +109,9 @@ class Offloading:
         stack = min(blocks // (1 + needs.cached) // stacks, needs.layers * _LONG_TRANSFER)
         stack = min(stack, needs.layers * _SHORT_TRANSFER) if needs.cached else stack
         solves, longest = max(needs.solves, 1), needs.layers * _LONG_TRANSFER
-        bands = self._band(needs.held // solves, band_rows) * min(band_rows, 2)
+        dues = needs.held // solves // 3  # a ledger's entries are twice as large
+        bands = self._band(2 * dues, band_rows) + self._band(dues, band_rows)
+        bands *= min(band_rows, 2)
         ring = needs.cached * max(min(blocks - stacks * stack, 2 * longest), bands)
         held, planes = min(ring // 2, longest), ring
         widest = (1 + needs.cached) * needs.first_misses  # but such a stack is not replayed
@@ -120,7 +122,7 @@ class Offloading:
         lasting = postponed * _ROWS_OF_A_REPLAY * data * solves
         joined = bool(blocks) * max(min(needs.rows // 8, 2 * _THICK_BAND), _THICK_BAND)
         lasting += int(_SEAMS * joined * needs.solver / needs.rows)
-        files = 1 + needs.cached * solves * (2 + postponed)
+        files = 1 + needs.cached * solves * (3 + postponed)
         lasting += needs.keys + _CHECKSUM_BYTES * files * needs.layers * needs.rows // band_rows
         return _Pass(
             band_rows,
