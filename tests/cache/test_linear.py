@@ -120,7 +120,7 @@ def test_inputs_in_any_memory_order_get_the_same_results():
 def test_no_result_is_for_an_input_outside_the_tolerance(tolerance):
     with connect(tolerance=tolerance) as cache:
         results = along_a_line(cache.linear(weak, **DECLARED))
-        assert bool(share_of_hits(cache)) == bool(tolerance)
+        assert bool(share_of_hits(cache)) == bool(cache.stats()["lookups"]) == bool(tolerance)
     assert max(map(drift, results, along_a_line(weak))) <= tolerance
 
 

@@ -316,4 +316,6 @@ def _planned_split(
     table = group.allreduce(np.outer(np.arange(group.size) == group.rank, own))
     lives.step, momentum, lives.spread, detail, tolerance = table.max(0).tolist()
     lives.momentum, lives.detail, lives.tolerance = bool(momentum), -detail, -tolerance
-    return Calls(OperatorEntries(context, Declaration(name)), lives, group.allreduce, group.size)
+    calls = Calls(OperatorEntries(context, Declaration(name)), lives, group.allreduce, group.size)
+    calls.warns = group.rank == 0
+    return calls

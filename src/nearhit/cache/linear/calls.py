@@ -11,7 +11,7 @@ from typing import Any
 import numpy as np
 
 from nearhit.cache.identity import modes_identity, name_of
-from nearhit.cache.keys.key import as_floats, is_in_range
+from nearhit.cache.keys.key import RESOLUTION, as_floats, is_in_range
 from nearhit.cache.keys.path import differences
 from nearhit.cache.linear.handover import Handover
 from nearhit.cache.linear.places import Place, Places
@@ -74,7 +74,9 @@ class Calls:
         self._handover = Handover(entries, self._places.release)
         self._reaction = Reaction(lives)
         self._first = self._now = (self._context.iterations or range(0)).start
-        self._has_warned = False
+        self._may_hit = lives.tolerance >= RESOLUTION
+        self.warns = True
+        """Whether it is to say, on closing, why it had few hits."""
         self._has_calls = False  # since `_now` began
         self._unmarked = 0  # times that it has advanced since the last mark
         self._zero = np.zeros(self._context.sketch.size, np.float32)
@@ -106,7 +108,7 @@ class Calls:
 
     def finish(self) -> None:
         name, counts = self._entries.declared.name, self._entries.counts
-        why, self._has_warned = not self._has_warned and self.stats()["stepped_aside"], True
+        why, self.warns = self.warns and self.stats()["stepped_aside"], False
         if why and _FEW * counts.hits < counts.lookups + counts.bypassed:
             log.warning("the operator %s had few hits: %s", name, why)
         self._reaction.finish(name)
@@ -139,7 +141,8 @@ class Calls:
                 if now > self._first and not self._total:
                     self._handover.notice_move(now)
             has_moved = is_new and self._handover.is_active(now)
-            place.called, call.is_followed = now, places.follows(place, now, has_moved)
+            place.called = now
+            call.is_followed = self._may_hit and places.follows(place, now, has_moved)
             if call.is_followed:
                 scope = self._entries.scope(x, name, False, *modes_identity())
                 if place.path and (

@@ -1,7 +1,7 @@
 """A user's linear function, whose results are reused by plan."""
 
 import time
-from collections.abc import Callable, Hashable, Iterable, Iterator, Sequence
+from collections.abc import Callable, Hashable, Iterable, Iterator
 from typing import Any
 
 import numpy as np
@@ -36,16 +36,17 @@ class Linear:
 
     @untraced
     def many(
-        self, xs: Sequence[np.ndarray] | np.ndarray, locations: Iterable[Hashable] | None = None
+        self, xs: Iterable[np.ndarray], locations: Iterable[Hashable] | None = None
     ) -> list[np.ndarray]:
         """The results for several chunks, which are looked up together.
 
         Their locations are 0, 1, 2 and so on, unless they are given.
         """
+        xs = [self._checked(x) for x in xs]
         places = list(range(len(xs)) if locations is None else locations)
         if len(places) != len(xs):
             raise NearhitError(f"{len(xs)} inputs were given with {len(places)} locations")
-        return self._calls.answer([self._checked(x) for x in xs], places, self._compute)
+        return self._calls.answer(xs, places, self._compute)
 
     def _checked(self, x: object) -> np.ndarray:
         if type(x) not in (np.ndarray, np.memmap) or np.asarray(x).dtype not in _FLOATS:

@@ -20,6 +20,7 @@ import numpy as np
 import xxhash
 
 from nearhit.cache.keys.key import ROUNDING, accepted_distance
+from nearhit.cache.keys.path import differences
 from nearhit.cache.local.codes import STEPPED_WIDTHS, WHOLE, Damaged
 from nearhit.cache.policy import rounding
 from nearhit.cache.policy.rounding import Bits
@@ -117,9 +118,7 @@ class Planner:
         result, on its owner alone.
         """
         with np.errstate(all="ignore"):
-            orders = [keys]
-            for last in self._keys[: gate.HISTORY - 1]:
-                orders.append(orders[-1] - last)
+            orders = differences(keys, self._keys, gate.HISTORY - 1)
             self._keys, gaps = orders[: gate.HISTORY - 1], keys
             if self._ledger:
                 gaps = keys - self._ledger.entries
