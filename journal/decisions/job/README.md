@@ -2,7 +2,7 @@
 
 | Entry | Summary | Release | Status |
 | --- | --- | --- | --- |
-| [a-command-that-only-watches](a-command-that-only-watches.md) | What still ties a job to its command, and the order in which to cut it; only the end of the job has been freed so far | 0.6.0 | stands |
+| [a-command-that-only-watches](a-command-that-only-watches.md) | What still ties a job to its command, and why the screening stays there | 0.6.0 | stands |
 | [batch](batch.md) | A batch overlaps whole jobs, each on nodes of its own, and keeps no workers or kernels | 0.4.0 | stands |
 | [converting-stored-jobs](converting-stored-jobs.md) | An earlier release's job is converted once and judged by a table of faults on its stored fields; its scan is never examined again | 0.6.0 | stands |
 | [demo](demo.md) | A flat scan, sized to the machine | 0.2.0 | stands |

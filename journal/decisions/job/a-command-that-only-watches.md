@@ -1,11 +1,11 @@
 ---
-summary: What still ties a job to its command, and the order in which to cut it; only the end of the job has been freed so far
+summary: What still ties a job to its command, and why the screening stays there
 status: stands
 release: 0.6.0
 ---
 # A command that only watches
 
-This is a design. Of it, only the source and the sinks, [parking](../failures/parking-a-solved-job.md) and [the collect](../../bugs/commands/a-signalled-collect-kept-its-output.md) are built, and nothing below has been measured.
+This is a design. Of it, only the source and the sinks, [parking](../failures/parking-a-solved-job.md) and [the collect](../../bugs/commands/a-signalled-collect-kept-its-output.md) are built. [The last section](#why-the-screening-stays-in-the-command) says why the rest was not.
 
 ## What the command still does inside a job
 
@@ -44,3 +44,22 @@ So spectra could be made as frames arrive, and mended afterwards. Repairs of pix
 1. The request as the stored job, with a new format. Earlier jobs convert by moving their corrections and survey into the finding.
 2. Screening in the epoch, and the deletion of early reading. A private cluster of one machine now screens while its nodes start, which this would lose: time it first.
 3. Overlap, only if a trace on many machines still shows the reading outside the budget.
+
+## Why the screening stays in the command
+
+We measured before taking step 2, and it would make no job quicker.
+
+| Job | Today | With the screening in the first epoch |
+|---|---|---|
+| The slab on 16 machines, of which only the command sees the scan | The command screens and surveys in 4.6 s, and the nodes examine in 3.4, both while the frames cross its link for 12 s | The screening needs every frame, so it could end only after those 12 s, and the examination would follow it |
+| A large scan that the nodes see | They already measure their own frames, and the command judges | The same |
+| One machine of 32 cores, 512²×128 | Screening takes 0.8 s, the survey 0.3 and the examination 0.8. On four cores they take about as long, since each is a chain of short steps | The same chain, begun 0.2 s later, after an election |
+| A recipe of 2048³ on 64 machines | The command makes about 80 frames and 48 flats and darks, for 24 s | The nodes would make them at once. But no real scan has that cost |
+
+So the idle nodes were given [other work](touching-memory-ahead.md) for that time. The command is needed until the scan has been read in any case, unless the nodes see it.
+
+On one machine, only running the three chains side by side would halve the ends. The examination and the survey would have to guess that screening corrects nothing, which holds for simulated scans and few real ones.
+[An earlier guess](solving-on-a-guess.md) was retired for that reason.
+
+The move would delete about 400 lines, and `recon` has 12,000. We looked for the rest in its largest parts: recognising a job and its lost runs, converting earlier releases' jobs, the memory plan, batches, regions and parts on the nodes.
+Each is a documented feature with little that is written twice, so `recon` gets much smaller only if some of them are given up.
