@@ -4,18 +4,28 @@
  *
  *     a byte     how many low bits are written out, or ZEROS; and whether the head is NEW
  *     its head   if it differs from the last piece's
- *     low bits   one plane of PIECE bits for each
+ *     low bits   one plane of PIECE bits for each, the highest first
  *     the rest   of each integer in unary, as so many zeros and a one, up to a whole byte
  */
 #include "piece.h"
 
 enum { ZEROS = 31, NEW = 32 };
-enum { PLANE = PIECE / 8, OCTETS = PIECE / 8, LONGEST_OCTET = 56 }; /* eight integers' unary bits */
-enum { MOST_UNARY = OCTETS * LONGEST_OCTET / 8 };
+enum { PLANE = PIECE / 8, LONGEST_QUAD = 28 }; /* the unary bits of four integers */
+enum { MOST_UNARY = PIECE / 4 * LONGEST_QUAD / 8 };
 enum { SLACK = 8 }; /* bytes that a store may touch past its last */
 
-typedef uint16_t Pairs __attribute__((vector_size(PLANE), aligned(1), may_alias));
-typedef uint8_t Eight __attribute__((vector_size(8), aligned(1), may_alias));
+/* A piece is eight rows of integers, which stay in registers. Two rows of bytes share a vector. */
+#define VECTOR_OF(type, name, bytes) typedef type name __attribute__((vector_size(bytes), aligned(1), may_alias))
+VECTOR_OF(uint8_t, Eight, 8);
+VECTOR_OF(uint8_t, Plane, PLANE);
+VECTOR_OF(uint8_t, Bytes, 2 * PLANE);
+VECTOR_OF(uint16_t, Row, 2 * PLANE);
+VECTOR_OF(int16_t, SignedRow, 2 * PLANE);
+VECTOR_OF(uint32_t, Quads, 2 * PLANE);
+VECTOR_OF(uint64_t, Octets, 2 * PLANE);
+#define EACH_ROW UNROLLED for (int j = 0; j < 8; j++)
+#define EACH_PAIR UNROLLED for (int j = 0; j < 4; j++)
+#define ACROSS(v, op) ((((Octets)(v))[0] op((Octets)(v))[1]) op(((Octets)(v))[2] op((Octets)(v))[3]))
 
 /* For each byte, the places of its ones, and how many there are. */
 static Eight places_of_ones[256];
@@ -27,70 +37,58 @@ __attribute__((constructor)) static void find_ones(void) {
             if (byte >> bit & 1) places_of_ones[byte][ones_in[byte]++] = bit;
 }
 
-/* Bit j of a plane's byte i is of the integer i + j * PLANE. */
-INLINE uint8_t *write_planes(uint8_t *to, const uint16_t *folded, int first, int count) {
-    _Alignas(64) uint8_t bytes[PIECE];
-    EACH_VALUE bytes[i] = folded[i] >> first;
-    for (int bit = 0; bit < count; bit++, to += PLANE) {
-        Pairs plane = {0};
-        UNROLLED for (int j = 0; j < 8; j++) plane |= (((Pairs *)bytes)[j] >> bit & 0x0101) << j;
-        *(Pairs *)to = plane;
-    }
-    return to;
-}
-
-INLINE void add_planes(const uint8_t *from, uint16_t *folded, int first, int count) {
-    Pairs bytes[8] = {0};
-    for (int bit = count - 1; bit >= 0; bit--)
-        UNROLLED for (int j = 0; j < 8; j++) bytes[j] += bytes[j] + (((const Pairs *)from)[bit] >> j & 0x0101);
-    EACH_VALUE folded[i] |= (uint16_t)(((uint8_t *)bytes)[i] << first);
+/* How many low bits suit the integers' mean. The rest of the largest has at most five. */
+INLINE int low_bits_for(const Row *folded) {
+    Row any = {0}, sum = {0};
+    EACH_ROW any |= folded[j];
+    uint64_t all = ACROSS(any, |);
+    all |= all >> 32, all = (all | all >> 16) & 0xFFFF;
+    if (!all) return ZEROS;
+    const int width = 64 - __builtin_clzll(all), dropped = Py_MAX(width - 9, 0); /* so that the sum fits */
+    EACH_ROW sum += folded[j] >> dropped;
+    const uint32_t total = ACROSS(sum, +) * 0x0001000100010001u >> 48 << dropped;
+    return Py_MAX(31 - __builtin_clz((total + 64) / 262 * 2 + 1), width - 5);
 }
 
 /* The unary bits of each octet of integers. False if half of one has too many. */
-INLINE int make_octets(const uint16_t *folded, int low, uint64_t *restrict octets, uint64_t *restrict lengths) {
-    _Alignas(64) uint8_t steps[PIECE];
-    _Alignas(64) uint32_t halves[2 * OCTETS], sizes[2 * OCTETS];
-    EACH_VALUE steps[i] = (folded[i] >> low) + 1;
-    uint32_t excess = 0;
-    for (int i = 0; i < 2 * OCTETS; i++) {
-        uint32_t four = ((Bits *)steps)[i], ends = four * 0x01010101u, ones = 0;
-        UNROLLED for (int j = 0; j < 4; j++) ones = (ones | 1) << (four >> (24 - 8 * j) & 31);
-        halves[i] = ones >> 1, sizes[i] = ends >> 24, excess |= sizes[i] + (31 - LONGEST_OCTET / 2);
+INLINE int make_octets(const Row *folded, int low, Octets *octets, Octets *lengths) {
+    Quads excess = {0};
+    EACH_PAIR {
+        const Quads steps = (Quads)((folded[2 * j] >> low | folded[2 * j + 1] >> low << 8) + 0x0101);
+        const Quads sizes = steps * 0x01010101u >> 24;
+        Quads ones = {0};
+        UNROLLED for (int shift = 24; shift >= 0; shift -= 8) ones = (ones | 1) << (steps >> shift & 31);
+        const Octets both = (Octets)(ones >> 1), size = (Octets)sizes;
+        octets[j] = (both & UINT32_MAX) | both >> 32 << (size & 31), lengths[j] = (size & 255) + (size >> 32);
+        excess |= sizes + (31 - LONGEST_QUAD);
     }
-    for (int i = 0; i < OCTETS; i++) {
-        const uint64_t both = ((Long *)halves)[i], size = ((Long *)sizes)[i];
-        octets[i] = (uint32_t)both | both >> 32 << (size & 31), lengths[i] = (uint32_t)size + (size >> 32);
-    }
-    return excess < 32;
+    return !(ACROSS(excess, |) & 0xFFFFFFE0FFFFFFE0u);
 }
 
 INLINE uint8_t *write_piece(uint8_t *to, const char *codes, uint32_t last_head, const int bits) {
-    _Alignas(64) uint16_t folded[PIECE];
-    _Alignas(64) uint64_t octets[OCTETS], lengths[OCTETS];
-    uint32_t sum = 0;
-    uint16_t any = 0, narrow_sum = 0;
-#pragma omp simd reduction(+ : sum, narrow_sum) reduction(| : any)
-    for (int i = 0; i < PIECE; i++) {
-        const int16_t count = bits == 8 ? ((const int8_t *)(codes + HEAD))[i] : ((const Short *)(codes + HEAD))[i];
-        any |= folded[i] = (uint16_t)(count * 2) ^ (uint16_t)(count >> 15);
-        if (bits == 8) narrow_sum += folded[i];
-        else sum += folded[i];
+    const SignedRow *counts = (const SignedRow *)(codes + HEAD);
+    Row folded[8];
+    EACH_ROW {
+        const SignedRow row = bits > 8 ? counts[j] : (SignedRow)((Row)counts[j / 2] << (j % 2 ? 0 : 8)) >> 8;
+        folded[j] = ((Row)row << 1) ^ (Row)(row >> 15);
     }
     uint8_t *first = to++;
     const int is_new = head_of(codes) != last_head;
     *(Short *)to = head_of(codes), to += HEAD * is_new;
-    if (!any) return *first = ZEROS | NEW * is_new, to;
-
-    /* The best for this mean, unless the length of four integers might not fit a byte. */
-    const int by_mean = 31 - __builtin_clz((sum + narrow_sum + 64) / 262 * 2 + 1);
-    int low = Py_MAX(by_mean, 32 - __builtin_clz(any) - 5);
-    while (!make_octets(folded, low, octets, lengths)) low++;
+    int low = low_bits_for(folded);
+    Octets octets[4], lengths[4];
+    while (low != ZEROS && !make_octets(folded, low, octets, lengths)) low++;
     *first = low | NEW * is_new;
-    if (low) to = write_planes(to, folded, 0, Py_MIN(low, 8));
-    if (bits > 8 && low > 8) to = write_planes(to, folded, 8, low - 8);
+    if (low == ZEROS) return to;
+
+    for (int bit = low; bit--; to += PLANE) {
+        Row plane = {0};
+        EACH_ROW plane += plane + (folded[7 - j] >> bit & 1);
+        *(Plane *)to = __builtin_convertvector(plane, Plane);
+    }
     uint64_t word = 0, filled = 0;
-    UNROLLED for (int i = 0; i < OCTETS; i++) {
-        *(Long *)to = word |= octets[i] << filled, filled += lengths[i];
+    UNROLLED for (int i = 0; i < PIECE / 8; i++) {
+        *(Long *)to = word |= ((Long *)octets)[i] << filled, filled += ((Long *)lengths)[i];
         to += filled / 8, word >>= filled & ~7, filled &= 7;
     }
     return to + (filled > 0);
@@ -106,8 +104,7 @@ INLINE const uint8_t *read_piece(const uint8_t *from, const uint8_t *end, char *
     if (low > bits || end - from < low * PLANE) return NULL;
 
     _Alignas(64) uint8_t room[64 + PIECE + SLACK], *places = room + 64; /* modulo 256 */
-    _Alignas(64) uint16_t folded[PIECE];
-    const uint8_t *planes = from;
+    const Plane *planes = (const Plane *)from;
     size_t found = 0;
     Eight passed = {0};
     for (from += low * PLANE; found < PIECE; passed += 8) {
@@ -116,14 +113,19 @@ INLINE const uint8_t *read_piece(const uint8_t *from, const uint8_t *end, char *
         *(Eight *)(places + found) = places_of_ones[byte] + passed, found += ones_in[byte];
     }
     places[-1] = -1;
-    EACH_VALUE folded[i] = (uint8_t)(places[i] - places[i - 1] - 1) << low;
-    if (low) add_planes(planes, folded, 0, Py_MIN(low, 8));
-    if (bits > 8 && low > 8) add_planes(planes + 8 * PLANE, folded, 8, low - 8);
-    EACH_VALUE {
-        const int16_t count = (folded[i] >> 1) ^ -(folded[i] & 1);
-        if (bits == 8) ((int8_t *)(codes + HEAD))[i] = count;
-        else ((Short *)(codes + HEAD))[i] = count;
+    Row folded[8], *counts = (Row *)(codes + HEAD);
+    EACH_PAIR {
+        const Row rests = (Row)(((Bytes *)places)[j] - ((Bytes *)(places - 1))[j] - 1);
+        folded[2 * j] = rests & 255, folded[2 * j + 1] = rests >> 8;
     }
+    for (int bit = 0; bit < low; bit++) {
+        Row plane;
+        for (int i = 0; i < PLANE; i++) plane[i] = planes[bit][i];
+        EACH_ROW folded[j] += folded[j] + (plane >> j & 1);
+    }
+    EACH_ROW folded[j] = (folded[j] >> 1) ^ -(folded[j] & 1);
+    if (bits > 8) EACH_ROW counts[j] = folded[j];
+    else EACH_PAIR counts[j] = (folded[2 * j] & 255) | folded[2 * j + 1] << 8;
     return from;
 }
 
