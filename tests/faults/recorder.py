@@ -294,7 +294,11 @@ def _(module):
         for band, answers in zip(order, results(local, used, order), strict=True):
             if used is stepping and computed is not None:  # or it is a replay
                 change = np.empty(computed[local.cuts[band]].shape, np.float32)
+                trends = used and used[0]._entries.trends  # which a reading of the answers moves
+                kept = trends.held[1][:, local.cuts[band]] if trends else np.empty(0)
+                before = kept.copy()
                 local.z.adjoint(answers, change)
+                kept[...] = before
                 computed[local.cuts[band]] += change
             yield answers
 
