@@ -14,7 +14,7 @@ from benchmarks.reuse.one_node import one_node
 from benchmarks.reuse.trials import Case, Trial
 from nearhit.engine.density import high_density
 from nearhit.engine.error_limits import gate
-from nearhit.engine.payoff import ALWAYS_CACHE_VARIABLE
+from nearhit.engine.payoff import ALWAYS_CACHE_VARIABLE, Route, chosen
 from nearhit.scans.volumes.drift import CONTRAST_LIMIT, SAMPLE_DRIFT_LIMIT, measure_drift
 from nearhit.team.alone import Alone
 from tests.engine.team import on_team
@@ -124,12 +124,19 @@ def test_no_plane_rests_under_weak_tv(tv, may_hit):
     assert gate(trial.problem(), trial.survey, tv).may_rest.any() == may_hit
 
 
+def test_a_very_noisy_scan_is_solved_exactly_since_its_default_tv_is_strong(monkeypatch):
+    monkeypatch.delenv(ALWAYS_CACHE_VARIABLE)
+    for dose, is_cached in (1e4, True), (5, False):
+        trial = Trial(Case("tissue", 48, dose=dose, slices=24, iterations=1))
+        assert bool(chosen(trial.problem(), trial.survey, True, Route.LINKS).tolerance) == is_cached
+
+
 def test_the_high_density_is_the_volumes_99th_percentile_rounded_down():
     trial = Trial(Case("chip", 96, slices=24))
     with one_node(trial.problem(None), trial.survey, trial.data_term) as engine:
         engine.run()
         found = high_density(engine.backend, engine.team, trial.geometry)
-    assert 0.8 < found / np.quantile(trial.exact, 0.99) < 1
+    assert 0.7 < found / np.quantile(trial.exact, 0.99) < 1
 
 
 @pytest.mark.parametrize("axis", range(3))

@@ -36,3 +36,7 @@ At weights of up to 1, the worst change among about 100 scans with features of o
 **Cost.** Such jobs have no hits, and send four times the bytes between machines. On one machine they are no slower. A stored job goes on as it began.
 
 **Tests.** `test_they_keep_it_in_a_noisy_scan_under_any_usual_weight`, which now goes through `solve`, and `test_so_is_one_with_strong_tv_under_any_tolerance`.
+
+**A low weighting does the same.** An independent tester, a model, solved a plain disc of 256²×48 at a weighting of 0 over sockets. After 160 iterations 11 of 40 features of 300 millionths were over 10% off, and the worst 21%.
+Frames changed in their last bit moved the exact solve's by 13%, so no finer rounding could help. So did a TV weight of 0 (13%, and 26% from the last bit), and the default weight in a scan whose noise was 0.6 of its peak (19% after 200 iterations, and 12%).
+All three are now solved exactly: a weighting under the default, a weight under 0.1, and a weight times noise over peak above 0.2.

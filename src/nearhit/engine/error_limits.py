@@ -136,6 +136,11 @@ def is_level(geometry: Geometry) -> bool:
     return abs(geometry.tilt) < _LEVEL
 
 
+def tv_strength(survey: Survey, tv_weights: Sequence[float]) -> float:
+    """The largest weight, times noise over peak."""
+    return max(tv_weights) * survey.tv_noise / (survey.peak or survey.small_peak or math.inf)
+
+
 def check_tv_weights(survey: Survey, tv_weights: Sequence[float]) -> None:
     """Refuse a solve whose numbers single precision can't hold."""
     if 0 < (peak := max(survey.peak, survey.small_peak, survey.shades.densest)) < _LEAST_PEAK:
@@ -143,8 +148,7 @@ def check_tv_weights(survey: Survey, tv_weights: Sequence[float]) -> None:
             f"this scan's attenuations reach only about {peak:.1g}, which is too small for the "
             "solver's single precision. Scale the frames up, to about 1"
         )
-    strength = max(tv_weights) * survey.tv_noise / (survey.peak or survey.small_peak or math.inf)
-    if strength > _MOST_HELD:
+    if (strength := tv_strength(survey, tv_weights)) > _MOST_HELD:
         most = math.floor(max(tv_weights) * _MOST_HELD / strength)
         raise NearhitError(
             f"--tv-weight {max(tv_weights):g} is too strong for the solver's precision on this "

@@ -11,7 +11,7 @@ from msgspec.structs import replace
 from nearhit.engine import error_limits
 from nearhit.engine.incremental import stiff_planes
 from nearhit.engine.problem import Problem
-from nearhit.lamino.solver.survey import DEFAULT_TV_WEIGHT, Survey
+from nearhit.lamino.solver.survey import DEFAULT_TV_WEIGHT, DEFAULT_WEIGHTING, Survey
 
 ALWAYS_CACHE_VARIABLE = "NEARHIT_ALWAYS_CACHE"
 """For tests, whose small scans stand in for large ones."""
@@ -24,6 +24,9 @@ _MOST_STIFF = 0.5
 _LEAST_EVENNESS = 0.25
 """As a share of the detail. Beside dense markers, even a last bit moves the lighter parts."""
 _USUAL_ITERATIONS = 80  # a shorter solve does increments no harm
+_WEAKEST_TV = 0.1
+_STRONGEST_TV = 0.2
+"""Its weight times noise over peak. The default weight is that strong in a very noisy scan."""
 
 
 class Route(Enum):
@@ -44,17 +47,21 @@ def chosen(problem: Problem, survey: Survey, is_asked_for: bool, route: Route) -
     """
     if problem.tolerance is None or os.environ.get(ALWAYS_CACHE_VARIABLE):
         return problem
-    if has_strong_tv(problem) or not (is_asked_for or _may_pay(problem, survey, route)):
+    if is_too_sensitive(problem, survey) or not (is_asked_for or _may_pay(problem, survey, route)):
         return replace(problem, tolerance=None)
     return replace(problem, cache_must_pay=not is_asked_for)
 
 
-def has_strong_tv(problem: Problem) -> bool:
-    """Strong TV flattens faint features, and enlarges every error, down to that of a last bit.
+def is_too_sensitive(problem: Problem, survey: Survey) -> bool:
+    """Whether even a last bit can move the solve's faint features, so that no rounding is safe.
 
+    Strong TV flattens them and enlarges every error. Hardly any, or a low weighting, damps none.
     See `journal/bugs/reuse/strong-tv-moves-faint-features.md`.
     """
-    return max(problem.tv_weights) > DEFAULT_TV_WEIGHT
+    weights = problem.tv_weights
+    is_strong = max(weights) > DEFAULT_TV_WEIGHT
+    is_strong |= error_limits.tv_strength(survey, weights) > _STRONGEST_TV
+    return is_strong or min(weights) < _WEAKEST_TV or problem.geometry.weighting < DEFAULT_WEIGHTING
 
 
 def gains_from_increments(problem: Problem, survey: Survey) -> bool:

@@ -64,9 +64,16 @@ def test_an_untilted_job_is_solved_exactly_even_over_sockets(memory, tmp_path):
 
 
 @pytest.mark.parametrize(
-    "job", [{"tv_weight": 1.5}, {"tv_weight": [1, 10], "memory": "1G", "cache": "on"}], ids=str
+    "job",
+    [
+        {"tv_weight": 1.5},
+        {"tv_weight": [1, 10], "memory": "1G", "cache": "on"},
+        {"weighting": 0.25, "cache": "on"},
+        {"tv_weight": 0, "cache": "on"},
+    ],
+    ids=str,
 )
-def test_a_job_with_strong_tv_is_solved_exactly_even_with_the_cache_on(job, tmp_path):
+def test_a_job_that_a_last_bit_can_move_is_solved_exactly_even_with_the_cache_on(job, tmp_path):
     write(tmp_path, 320)
     run = solve(tmp_path, **job)
     assert not run.cache and any("--tv-weight over 1" in notice for notice in run.notices)

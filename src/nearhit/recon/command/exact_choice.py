@@ -6,7 +6,7 @@ from msgspec.structs import replace
 
 from nearhit.cache.remote.fetch import SOCKETS_ONLY_VARIABLE
 from nearhit.cluster.membership.member import Member
-from nearhit.engine.payoff import Route, chosen, has_strong_tv
+from nearhit.engine.payoff import Route, chosen, is_too_sensitive
 from nearhit.jobs.queue.room import memory_left
 from nearhit.recon.job.options import Options
 from nearhit.recon.job.prepared import PreparedJob
@@ -17,8 +17,9 @@ _EXACT = (
     "the cache would not pay on this job, which is small, thin, offset, untilted, very uneven or "
     "short of memory, so it is solved exactly; --cache on keeps the cache on in a new job"
 )
-_STRONG_TV = (
-    "at a --tv-weight over 1 the cache could change faint features, so this job is solved exactly"
+_TOO_SENSITIVE = (
+    "at a --tv-weight over 1 or under 0.1, a --weighting under 0.5, or in a very noisy scan, the "
+    "cache could change faint features, so this job is solved exactly"
 )
 
 
@@ -56,4 +57,4 @@ def notices(spec: JobSpec, options: Options) -> list[str]:
     is_exact = spec.problem.tolerance is None and not spec.problem.direct
     if not is_exact or options.no_cache or spec.iterates_again:
         return []
-    return [_STRONG_TV if has_strong_tv(spec.problem) else _EXACT]
+    return [_TOO_SENSITIVE if is_too_sensitive(spec.problem, spec.survey) else _EXACT]
