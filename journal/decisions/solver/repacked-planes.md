@@ -53,3 +53,31 @@ The prototype's hits cost 1.5 to 2 times the error on repacked planes. Medians o
 | The same, with 42% | 6.3 | 6.3 | 12% |
 
 One plate went from 10 to 23 and stayed there. We took the third, which matters only under 30 slices.
+
+## A thin slab, from file to volume
+
+`simulate --size 2048 --slices 128 --lamino-angle 30 --angles 1500 --seed 77`, with default settings on 8 nodes of one 32-core AMD EPYC (Zen 3). One run each, so not a careful comparison.
+The new version also has [the incremental route](../iteration/incremental-gradient.md) and [the new convolution](../iteration/the-convolution.md). The volumes are 0.002% apart.
+
+| Seconds | 0.5.0, with 21% hits of 499 planes | 129 planes |
+|---|---|---|
+| Convolving | 179 | 41 |
+| To planes and back | 72 | 11 |
+| TV, and waiting in the sums | 18 | 22 |
+| Screening and examining | 5 | 6 |
+| Reading | 7.3 | 9.9 |
+| Backprojection | 8.5 | 7.9 |
+| Kernels | 4.9 | 4.1 |
+| Levels and misfit | 2.3 | 3.5 |
+| **All** | **302** | **109** |
+
+**That is 2.8 times as fast, and the aim was 4.** The planes' own work fell 4.8 times, but the other 50 s don't depend on their number. With free planes it would be 5.3 times.
+
+By its rate alone the backprojection would take under 3 s. We take the rest for first touches of 16 GB of planes, after 12 GB of spectra. So on one machine each plane now overwrites its own spectrum,
+unless that is larger or is needed again. At 1024²×64 on a machine whose memory had been used before, a node's peak fell from 4.2 to 3.6 GB, with the same bits. Reading and backprojection together
+took 5.6, 4.9 and 4.5 s for 9.2, 4.9 and 4.6, which shows no gain there. We did not time it on a fresh machine.
+
+## Checks
+
+On three thin slabs of 3 to 24 slices, repacking moved the 80th iterate as far as changing the data term's last bit does: local changes of 0.3, 1.7 and 19 millionths, against 0.2, 1.4 and 56.
+Five random jobs of 3 to 30 slices, at up to 60°, had the same bits on one node, in shared memory, over sockets and at the least memory.

@@ -86,7 +86,7 @@ class DataTerm:
         each = 8 * g.planes * g.padded_width + bool(clean) * 4 * math.prod(views.detector)
         cuts = backend.store.windows(length(mine), each)
         cleaned = self._cleaned(views, clean, cuts).bands(read=True, write=False) if clean else None
-        self._route = route = self._choose_route(cuts)
+        self._route = route = self._choose_route(cuts, holds_frames=bool(clean))
         probe, to_spectra = Probe(g), backend.spectra_maker()
         samples = np.zeros((len(probe.views), 2, *probe.shape[1:]), np.float32)
         lines = ViewLines(g)
@@ -136,7 +136,9 @@ class DataTerm:
     def _centre(self, views: np.ndarray, span: slice) -> None:
         """Move these spectra, if `_pad` has left them a part of a pixel off the padded detector."""
 
-    def _choose_route(self, cuts: list[slice]) -> StackedSpectra | StreamedSpectra:
+    def _choose_route(
+        self, cuts: list[slice], holds_frames: bool
+    ) -> StackedSpectra | StreamedSpectra:
         backend, fbp = self._backend, self._fbp
         work = backend.gridder(fbp.operator if fbp else backend.planes.operator).backproject
         if (
@@ -145,7 +147,8 @@ class DataTerm:
             and self._distrusted is None
         ):
             return StreamedSpectra(backend, work)
-        return StackedSpectra(backend, work, cuts)
+        are_needed_again = backend.geometry.refilled or self._distrusted is not None
+        return StackedSpectra(backend, work, cuts, not (are_needed_again or holds_frames))
 
     def _cleaned(
         self, views: Views, clean: Callable[[np.ndarray], None], cuts: list[slice]

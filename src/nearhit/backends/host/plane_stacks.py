@@ -23,6 +23,8 @@ from nearhit.team.stacks import InMemory, OnDisk, Stack
 
 _GROUP_BYTES = 16 << 20
 """A larger group gains nothing, unless it has less than a plane for each thread."""
+_MOST_UNDER_A_PLANE = 1.02
+"""Times its bytes. That memory is kept, and the plan has so much to spare."""
 
 AtOwners = dict[int, np.ndarray]
 """This node's whole planes, which have come to their owners already."""
@@ -45,6 +47,22 @@ class PlaneStacks:
         if not self._local.store.is_on_disk:
             return InMemory(self.exchange.spread(layers, spans, tail, dtype), cuts)
         return self._on_disk(name, layers, spans, cuts, tail, dtype, 0, 0)
+
+    def under_planes(self, array: Array, cuts: Sequence[slice]) -> Stack:
+        """`new`, but if it can be, each layer is in the memory of that of the next `planes`.
+
+        Nothing may ask for another stack of rows meanwhile.
+        """
+        g, size = self._local.geometry, math.prod(array.shape[1:]) * np.dtype(array.dtype).itemsize
+        is_apart = isinstance(self.exchange, SocketExchange) or self._local.store.is_on_disk
+        if is_apart or size > _MOST_UNDER_A_PLANE * 8 * g.n**2:
+            return self.new(array, cuts)
+        self._last, row = None, max(8 * g.n, 8 * math.ceil(size / 8 / g.n))
+        memory = self._in_memory(g.planes, row, (row,), np.uint8)
+        flat = (memory.local if memory.whole is None else memory.whole).reshape(g.planes, -1)
+        whole = flat[:, :size].view(array.dtype).reshape(array.shape)
+        spans = split(array.shape[1], self._team.size)
+        return InMemory(Spread(whole[:, spans[self._team.rank]], spans, whole), cuts)
 
     def planes(self) -> Stack:
         """`of_rows` for every plane, whole."""

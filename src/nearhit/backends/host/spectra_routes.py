@@ -24,9 +24,11 @@ from nearhit.team.trip import Layout
 class StackedSpectra:
     """They are all made first, in memory or on disk."""
 
-    def __init__(self, backend: HostBackend, work: Work, cuts: list[slice]) -> None:
-        self._backend, self._work = backend, work
-        self.spectra = backend.planes.stacks.new(backend.declared.spectra, cuts)
+    def __init__(self, backend: HostBackend, work: Work, cuts: list[slice], in_place: bool) -> None:
+        """`in_place`, a plane may overwrite its spectrum, which spares touching fresh memory."""
+        self._backend, self._work, stacks = backend, work, backend.planes.stacks
+        new = stacks.under_planes if in_place else stacks.new
+        self.spectra = new(backend.declared.spectra, cuts)
 
     def bands(self) -> Iterator[np.ndarray]:
         return self.spectra.bands(read=False, write=True)

@@ -6,7 +6,7 @@
  * array, with a *tile* for each strip and block. Each of a tile's vectors is one row.
  * A *narrow* tile has 16-bit integers, a real and an imaginary one in each lane, and one unit.
  *
- * A plane may be a pair of ports. A piece is then the real and the imaginary parts of 64 columns.
+ * A real plane has only one part. Any may be a pair of ports. A piece is then the real and the imaginary parts of 64 columns.
  */
 enum { RUN = PIECE / 2 };
 enum { PANEL_GAP = 3, PART_GAP = 8 }; /* so that a butterfly's values fall in different sets of the cache */
@@ -26,6 +26,7 @@ typedef struct {
     int is_narrow;
     int by_parts; /* whether the blocks are those of `arrange_blocks`, or else neighbouring frequencies */
     Py_buffer *plane;
+    idx plane_parts;
     const Port *ports[2]; /* for FORWARD and for INVERSE, in place of the plane */
     vec *work;
     cvec *panel;
@@ -210,7 +211,7 @@ static void expect_rows(const Plane *p, idx strip, const Mode mode) {
     for (idx y = MAX(strip * LANES - p->start, 0); y < MIN((strip + 1) * LANES - p->start, p->n); y++) {
         Span spans[MOST_SPANS] = {{0}};
         if (!p->plane) p->ports[mode]->touches(p->ports[mode], row_of_port(p, y), p->ports[mode]->pieces, spans);
-        for (int i = 0; i < (p->plane ? 2 : MOST_SPANS); i++)
+        for (int i = 0; i < (p->plane ? p->plane_parts : MOST_SPANS); i++)
             if (p->plane) expect(p->upcoming, at(p->plane, y, i), p->n);
             else if (spans[i].bytes) expect_span(p->upcoming, spans[i].first, spans[i].bytes);
     }
@@ -234,17 +235,18 @@ static void read_row(const Plane *p, idx y, float *lines) {
         copy_run(first + here.piece * RUN, piece), copy_run(first + pitch + here.piece * RUN, piece + RUN);
     }
     for (int part = 0; part < 2; part++, first += pitch) {
-        if (n && p->plane) memcpy(first, at(p->plane, y, part), n * sizeof(float));
-        if (n && p->scales) scale_line(p, y, first);
+        const idx count = part < p->plane_parts ? n : 0;
+        if (count && p->plane) memcpy(first, at(p->plane, y, part), count * sizeof(float));
+        if (count && p->scales) scale_line(p, y, first);
         memset(first - p->start, 0, p->start * sizeof(float));
-        memset(first + n, 0, (p->m - p->start - n) * sizeof(float));
+        memset(first + count, 0, (p->m - p->start - count) * sizeof(float));
     }
 }
 
 static void write_row(const Plane *p, idx y, float *lines) {
     const idx n = p->n, pitch = p->line_pitch;
     float *first = lines + p->start, piece[PIECE] __attribute__((aligned(64)));
-    for (int part = 0; part < 2; part++) {
+    for (int part = 0; part < p->plane_parts; part++) {
         float *line = first + part * pitch, *row = p->plane ? at(p->plane, y, part) : NULL;
         if (p->scales) scale_line(p, y, line);
         if (!row) memset(line + n, 0, -n % (size_t)RUN * sizeof(float));
@@ -311,7 +313,9 @@ static Plane take_plane(Arrays *a, PyObject *tables, PyObject *plane, PyObject *
     const idx pieces = (p.n + RUN - 1) / RUN;
     for (int i = 0; i < 2 && PyTuple_Check(plane) && PyTuple_Size(plane) == 2; i++)
         p.ports[i] = take_port(a, PyTuple_GetItem(plane, i), 1, p.n, pieces);
-    if (!p.ports[0] || !p.ports[1]) p.plane = TAKE(a, plane, WRITE, "f", 1, p.n, 2, p.n);
+    if (!p.ports[0] || !p.ports[1]) p.plane = TAKE(a, plane, WRITE, "f", 1, p.n, ANY, p.n);
+    p.plane_parts = p.plane ? p.plane->shape[1] : 2;
+    require(a, p.plane_parts == 1 || p.plane_parts == 2, "plane");
     /* After the tiles: the panel, the lines, the places and the upcoming chunks. */
     const idx panel = p.parts * (p.span + PART_GAP), lines = 2 * LANES * p.line_pitch;
     const idx chunks = LANES * (p.m / 4 + pieces * MOST_CHUNKS) + 16;

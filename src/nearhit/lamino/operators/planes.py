@@ -140,31 +140,21 @@ class Planes:
             phases = phases.copy()
             phases.put(self.aliased(p, angles), 0)
         shifts = np.exp(0.5j * n * self.offsets[p] * (np.cos(angles) - np.sin(angles)))
-        whole = out if out.shape[1] == 2 else scratch("quadrant", (n, 2, n))
-        self._gridding.from_lines(
-            angles, self.offsets[p], phases, self.kernel_weights, whole, shifts
-        )
-        if whole is not out:
-            out[...] = whole[:, :1]
+        self._gridding.from_lines(angles, self.offsets[p], phases, self.kernel_weights, out, shifts)
 
     def add_lags(self, quadrant: int, lags: np.ndarray, kernel: np.ndarray) -> None:
         """Add a quadrant to a kernel that began as zeros. Each must be added once, and is lost."""
-        n, work = self.geometry.n, plane_work(self.geometry.n, self._fft)
-        whole = lags if lags.shape[1] == 2 else scratch("quadrant", (n, 2, n))
-        if whole is not lags:
-            whole[:, :1] = lags
-        if self.paired:
-            whole[:, 1].view(np.uint8)[...] = 0  # as bytes, it is a memset
+        work = plane_work(self.geometry.n, self._fft)
 
         def add(columns: np.ndarray) -> None:
-            self._native.add_to_kernel(self._quadrant, whole, work, kernel, columns, columns)
+            self._native.add_to_kernel(self._quadrant, lags, work, kernel, columns, columns)
 
         if not quadrant:
             add(self._columns)
         if self.paired and self.mirrored:  # the other columns have had kY's share and -kY's
             kernel[:, self._columns[self._opposite == np.arange(len(self._opposite))]] *= 2
         elif quadrant or self.mirrored:
-            whole[:, 1] *= -1  # which makes it T at dY = -i and dX = j
+            lags[:, 1:] *= -1  # which makes it T at dY = -i and dX = j
             add(self._negated)
 
     def aliased(self, p: int, angles: np.ndarray) -> np.ndarray:
@@ -226,7 +216,10 @@ class Planes:
         with_help(take_tasks, pool, self.geometry.n // _WIDTH_PER_THREAD)
 
     def backproject(self, p: int, spectrum: np.ndarray, out: np.ndarray) -> None:
-        """Weight plane `p`'s `[angle, column]` spectrum and apply the adjoint of `project`."""
+        """Weight plane `p`'s `[angle, column]` spectrum and apply the adjoint of `project`.
+
+        `out` may share the spectrum's memory, since all of that is read first.
+        """
         weights = self.weights
         if self.geometry.offset_scan:
             spectrum, weights = self._weigh_by_column(spectrum), self.unweighted
@@ -275,7 +268,7 @@ class Planes:
         return kernel
 
     def _make_kernel(self, p: int, out: np.ndarray, aliases: bool = True) -> None:
-        lags = scratch("quadrant", (self.geometry.n, 2, self.geometry.n))
+        lags = scratch("quadrant", self.lags_shape)
         out.view(np.uint8)[...] = 0
         for quadrant in range(self.quadrants):
             self.lags(p, quadrant, lags, aliases)
