@@ -7,6 +7,7 @@ from types import SimpleNamespace
 
 import numpy as np
 import pytest
+from msgspec.structs import replace
 
 import nearhit
 from benchmarks.reuse.bead_plates import on_route, plate
@@ -126,9 +127,10 @@ def test_no_plane_rests_under_weak_tv(tv, may_hit):
 
 def test_a_very_noisy_scan_is_solved_exactly_since_its_default_tv_is_strong(monkeypatch):
     monkeypatch.delenv(ALWAYS_CACHE_VARIABLE)
-    for dose, is_cached in (1e4, True), (5, False):
-        trial = Trial(Case("tissue", 48, dose=dose, slices=24, iterations=1))
-        assert bool(chosen(trial.problem(), trial.survey, True, Route.LINKS).tolerance) == is_cached
+    trial = Trial(Case("tissue", 48, slices=24, iterations=1))
+    for share, is_cached in (0.05, True), (0.6, False):
+        survey = replace(trial.survey, noise=share * trial.survey.peak)
+        assert bool(chosen(trial.problem(), survey, True, Route.LINKS).tolerance) == is_cached
 
 
 def test_the_high_density_is_the_volumes_99th_percentile_rounded_down():
