@@ -68,6 +68,24 @@ Lines that are an odd number of cache lines apart changed no pass by over 5% on 
 
 [TV's seams](seams.md) then took the three passes to 152 ms, against 175. With a work array of 16 bits for changes the planes take 177 ms, against 242.
 
+With that work array we ran the tester's scans again, and 112 fresh ones, of which 48 had 10, 21 or 43 iterations. The worst placed feature changed by 1.9%.
+
+## The whole job
+
+Seconds for `simulate --size 1024 --seed 907` on those 32 cores, in turn. The drift was 0.0002%.
+
+| | Command | Iterations | Forward | Planes | Inverse | TV | Waiting in the sum |
+|---|---|---|---|---|---|---|---|
+| 0.5.0 | 50.7, 47.7, 42.4 | 40.6, 40.4, 36.3 | 5.8 | 19.6 | 5.0 | 6.5 | 1.6 |
+| `--no-cache` | 41.8, 41.1, 38.8 | 35.9, 34.3, 33.5 | 2.7 | 18.5 | 5.2 | 5.4 | 1.7 |
+| Default | 37.1, 36.5, 33.3 | 29.3, 30.9, 28.1 | 1.7 | 14.8 | 3.3 | 7.1 | 1.5 |
+
+**The aims are missed.** It is 1.31 times as fast as 0.5.0, where we wanted 2, and 1.13 times `--no-cache`, where we wanted 1.4. None of that is from hits.
+
+The passes can't close the gap. At their roofline they would take 121 ms, for 151. The convolutions of steps take 168 ms, which is mostly arithmetic.
+That makes 23 s of iterations and 28 s in all, or 1.7 times. Twice as fast needs a third fewer convolutions, and neither hits nor a shorter padding gives that and keeps faint features.
+We built no arithmetic in half floats for AVX512-FP16, and timed no job on such a processor.
+
 ## Narrower still
 
 | Idea | Bytes saved | Result |
