@@ -1,10 +1,13 @@
 """A solve on fewer planes than the detector's has the same normal operator."""
 
+import tracemalloc
+
 import numpy as np
 import pytest
 
 from benchmarks.reuse.trials import Case, Trial
 from nearhit.lamino.geometry import make_geometry
+from nearhit.lamino.operators.repacking import Repacking
 from nearhit.lamino.operators.whole import Operator
 from tests.engine.repacked import solves_operator
 from tests.engine.team import WAYS, on_team
@@ -42,3 +45,14 @@ def test_any_team_makes_the_same_repacked_kernels(way):
     assert trial.geometry.is_repacked
     alone = on_team(trial, "stacked", nodes=1, tolerance=None).volumes
     assert np.array_equal(on_team(trial, way, tolerance=None).volumes, alone)
+
+
+def test_mixing_the_lags_of_a_very_thin_slab_takes_little_memory():
+    g = make_geometry(TURN, 45, 512, 512, slices=2)
+    lags = np.ones((g.planes, 32, 1, g.n), np.float32)
+    tracemalloc.start()
+    try:
+        Repacking(g).mix(lags)
+        assert tracemalloc.get_traced_memory()[1] < 6 << 20
+    finally:
+        tracemalloc.stop()

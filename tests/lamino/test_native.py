@@ -25,6 +25,19 @@ def assert_close(found, expected, tolerance):
     assert np.linalg.norm(found - expected) <= tolerance * np.linalg.norm(expected)
 
 
+def kernel_layout(planes):
+    """For each `[y, x]` frequency of a plain FFT, the flat index of its gain in a kernel."""
+    stored, columns, lanes = planes.kernel_shape
+    positions = planes._convolution[2]
+    size = len(positions)
+    blocks, frequency = size // lanes, np.arange(size, dtype=np.int32)
+    negated = frequency % blocks >= stored
+    frequency[negated] = size - frequency[negated]
+    rows = frequency % blocks * columns * lanes + frequency // blocks
+    down = np.array(planes._both_columns)[:, positions[-np.arange(size)]]  # y runs down
+    return rows + lanes * down[negated.astype(int)].T
+
+
 @pytest.mark.parametrize("n", [2, 16, 22, 38, 46, 56, 64, 72, 74, 96, 112, 130])
 @pytest.mark.parametrize(
     "angles",
@@ -59,7 +72,7 @@ def test_planes(n, angles, tilt):
 
     kernel = np.full(planes.kernel_shape, np.nan, np.float32)
     planes.kernel(p, kernel)
-    gains = kernel.take(planes.kernel_layout())
+    gains = kernel.take(kernel_layout(planes))
     spectrum = gains * np.fft.fft2(plane[:, 0] + 1j * plane[:, 1], gains.shape)
     assert_close(np.fft.ifft2(spectrum, norm="forward")[:n, :n], normal, 5e-5)
     planes.apply(kernel, plane)
@@ -74,7 +87,7 @@ def test_large_planes_at_any_alignment(n, shift):
     planes.kernel(1, kernel)
     plane = scratch("test", (2 * n * n + shift,))[shift:].reshape(n, 2, n)
     plane[...] = np.random.default_rng(n).standard_normal(plane.shape)
-    gains, by_lines = kernel.take(planes.kernel_layout()), np.empty_like(plane)
+    gains, by_lines = kernel.take(kernel_layout(planes)), np.empty_like(plane)
     spectrum = gains * np.fft.fft2(plane[:, 0] + 1j * plane[:, 1], gains.shape)
     planes.backproject(1, planes.project(1, plane), by_lines)
     planes.apply(kernel, plane)

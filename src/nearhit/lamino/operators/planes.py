@@ -168,18 +168,6 @@ class Planes:
         angle, column = np.nonzero(np.maximum(abs(k.real), abs(k.imag)) > np.pi)
         return angle * len(ku) + far[column]
 
-    def kernel_layout(self) -> np.ndarray:
-        """For each `[y, x]` frequency of a plain FFT, the flat index of its gain in a kernel."""
-        stored, columns, lanes = self.kernel_shape
-        positions = self._convolution[2]
-        size = len(positions)
-        blocks, frequency = size // lanes, np.arange(size, dtype=np.int32)
-        negated = frequency % blocks >= stored
-        frequency[negated] = size - frequency[negated]
-        rows = frequency % blocks * columns * lanes + frequency // blocks
-        down = np.array(self._both_columns)[:, positions[-np.arange(size)]]  # y runs down
-        return rows + lanes * down[negated.astype(int)].T
-
     def apply(
         self,
         kernel: np.ndarray,
@@ -245,7 +233,7 @@ class Planes:
         return weights if self.gains[p] == 1 else weights * self.gains[p]
 
     def _work(self) -> np.ndarray:
-        release("grid", "quadrant", "planes of lags", "lags along z")  # set-up is over
+        release("grid", "quadrant")  # set-up is over
         return plane_work(self.geometry.n, self._fft)
 
     def _weigh_by_column(self, spectrum: np.ndarray) -> np.ndarray:

@@ -16,10 +16,9 @@ import numpy as np
 from nearhit.lamino.geometry import Geometry
 from nearhit.lamino.operators.realdft import RealDft
 from nearhit.lamino.operators.spectra import blur_gains, plane_scales
-from nearhit.lamino.scratch import scratch
 from nearhit.spans import batches
 
-_BLOCK_VALUES = 1 << 18  # of `N` at a time
+_BLOCK_VALUES = 1 << 19  # of the detector's planes at a time, which have more than `N`
 _COLUMN_GROUP = 128
 
 
@@ -33,7 +32,7 @@ class Repacking:
         self._from_planes = RealDft(period + 1, period // 2, g.period / cos, scales)
         self._to_planes = RealDft(period, period // 2, period, np.full(g.convolved_planes, cos))
         self._wanted = np.arange(g.convolved_planes)
-        self._columns = max(_BLOCK_VALUES // period // _COLUMN_GROUP, 1) * _COLUMN_GROUP
+        self._columns = max(_BLOCK_VALUES // (2 * g.planes) // _COLUMN_GROUP, 1) * _COLUMN_GROUP
 
     def mix(self, lags: np.ndarray) -> None:
         """Replace the first planes of `lags`, which is `[plane, y, part, x]`, by the new ones.
@@ -45,9 +44,9 @@ class Repacking:
             for xs in batches(n, self._columns):
                 block = lags[:, ys, :, xs]
                 count, height, _, width = block.shape
-                planes = scratch("planes of lags", (count, height, 2, width))
-                planes[:, :, :parts], planes[:, :, parts:] = block, 0
-                along_z = scratch("lags along z", (height, self._period + 1, width))
+                planes = np.zeros((count, height, 2, width), np.float32)
+                planes[:, :, :parts] = block
+                along_z = np.empty((height, self._period + 1, width), np.float32)
                 self._from_planes.adjoint(planes, along_z)
                 along_z[:, 0] = (along_z[:, 0] + along_z[:, -1]) / 2  # these two lags share a place
                 new = planes[: len(self._wanted)]
