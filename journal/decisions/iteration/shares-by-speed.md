@@ -60,6 +60,25 @@ Each figure is the iterations' time over that with even shares.
 
 So on busy hosts it gains up to a sixth, and can lose a little. It gains most where a machine is lastingly slower.
 
+Four imitation machines of one core solved 512²×128, and one worker was stopped for 4 ms in every 8 (`--busy-nodes 1`). Other work disturbed these cores. The iterations' seconds:
+
+| | Each run | Median |
+|---|---|---|
+| No slow machine | 30.3, 35.6, 29.9, 30.6 | 30.5 |
+| One at half speed, even shares | 52.5, 54.0 | 53.3 |
+| **One at half speed, shares by speed** | 54.1, 39.2, 34.3, 29.7 | 36.8 |
+
+The team's total speed allows 34.8 s, so the median reaches 95% of it, and the worst run 64%. Each moved after iteration 5, and the worst again after 30. A move took 0.15 to 0.6 s.
+With cores of 1, 1 and 2, an exact solve of 384²×96 gained only 5%: most of its time is in the one thread that serves a node's links.
+
+A move drops the planes' debts, as a load does. On eight scans with faint features, up to four moves left the largest local change at 1.3 to 6.5 millionths, against 1.2 to 5.9.
+The hardest one's contrast changed by 0.9 to 9.4% with moves, and by 1.4 to 7.1% on two to ten nodes without any.
+
+## What went wrong
+
+- The first model took all time outside the work to grow with the largest share. But much of it is the cores' handling of messages, which a slow node sheds too. It refused good moves until the kernel's time in transit told the two apart.
+- Kernels are laid out for one vector width, so moving them between unlike processors gave a wrong volume. Such teams now make them again.
+
 ## What was weighed, and not built
 
 - **Planes for whoever is free,** between machines. It alone could reach the last row of the first table, for the planes. But a plane's owner holds its kernel, 64 MB at 2048², and
