@@ -31,8 +31,8 @@ def replay(slowness, rate=3e8, rest=0.3, growth=1.3, slices=512, cores=()):
     nodes = slowness.shape[1]
     g = make_geometry(np.linspace(0, 6, 1500), 20, 2048, 2048, slices, slices)
     first = partition = Partition.of(g, nodes, cores, growth)
-    balance, freight = Balance(first, growth), Freight(18 * slices * g.n, 64 << 20, rate)
-    freight = freight._replace(rates=np.full(nodes - 1, rate))
+    freight = Freight(18 * slices * g.n, 64 << 20, np.full(nodes - 1, rate))
+    balance = Balance(first, growth, freight)
 
     def iterate(slow, partition):
         rows, planes = (c / c.mean() for c in (partition.row_counts, partition.plane_counts))
@@ -48,7 +48,7 @@ def replay(slowness, rate=3e8, rest=0.3, growth=1.3, slices=512, cores=()):
         if due is None and balance.is_due(left):
             due = iteration + _LAG
         if due == iteration:
-            if new := balance.decide(left, freight):
+            if new := balance.decide(left, freight.rates):
                 shifts = np.abs(np.cumsum(new.row_counts - partition.row_counts))
                 moved = min(shifts.max(), new.row_counts.max()) * freight.row_bytes
                 moved += (

@@ -21,7 +21,7 @@ def test_one_node_in_four_at_half_speed_costs_little_more_than_its_lost_speed():
     ratio, moves, partition = replay(
         speeds(lambda _: dict.fromkeys([1, 2, 9, 15], 2), 0.01), 3e9, 0
     )
-    assert len(moves) == 1 and moves[0] <= 5
+    assert len(moves) == 1 and moves[0] <= 6
     assert (16 / 14) / (2 * ratio) > 0.85
     assert partition.row_counts[9] == pytest.approx(2048 / 28, rel=0.1)
 

@@ -35,8 +35,8 @@ Each figure below is the sum of the slowest node's steps, over that with even sh
 Rows move in memory, between two iterations of one epoch. No save, election or load takes part.
 
 1. Each node's seconds on its rows and on its planes ride on the iteration's sum. The leader keeps candidate shares, and scores each only on the *next* iteration, so noise can't argue for itself.
-2. Once the old shares have lost a fifth of a move's price, it says so in the next sum. The following step sends no planes ahead.
-3. The nodes time 8 MB between neighbours. With those rates the leader takes the best of three moves, or none: rows go across the whole team, or only among 8 or 4 ranks.
+2. Once the old shares have lost half of a move's price, and the iterations left would repay it 1.5 times, it says so in the next sum. The following step sends no planes ahead.
+3. The nodes time 8 MB between neighbours again, as they did after the first step. With those rates the leader takes the best of three moves, or none: rows go across the whole team, or only among 8 or 4 ranks.
 4. The solves stop. The saved arrays' rows and the kernels go to their new holders, one array at a time, and the entries begin afresh, as after a load.
 
 A node's rows are one range, so the shifts add up along the ranks: on 64 nodes a move across the whole team sends nearly every row. Hence the neighbourhoods.
@@ -52,15 +52,18 @@ A node is still dropped for a slow link, or if no move is in prospect.
 `python -m benchmarks.sharing` replays the rule itself on those traces. Planes are as slow as rows, links take 0.3 s of an iteration, and a move costs two iterations and its bytes.
 Each figure is the iterations' time over that with even shares.
 
-| A pair's link, MB/s | Cube on 64 | On 57 | Slab | Again |
-|---|---|---|---|---|
-| 100 | 1.00 | 1.00 | 1.00 | 1.00 |
-| 300 | 0.88 | **1.04** | 1.00 | 0.86 |
-| 3,000 | 0.81 | 0.98 | 0.94 | 0.83 |
+| A pair's link, MB/s | Cube on 64 | On 57 | Slab | Again | On busier hosts |
+|---|---|---|---|---|---|
+| 100 | 1.00 | 1.00 | 1.00 | 1.00 | 1.00 |
+| 200 | 1.00 | 1.00 | 1.00 | 0.91 | 1.00 |
+| 300 | 0.95 | **1.06** | 1.00 | 0.88 | 1.00 |
+| 3,000 | 0.83 | 0.94 | 0.95 | 0.82 | 0.98 |
+
+The rule's patience was chosen on these same traces. The last is from the run under "What went wrong".
 
 So on busy hosts it gains up to a sixth, and can lose a little. It gains most where a machine is lastingly slower.
 
-Four imitation machines of one core solved 512²×128, and one worker was stopped for 4 ms in every 8 (`--busy-nodes 1`). Other work disturbed these cores. The iterations' seconds:
+Four imitation machines of one core solved 512²×128, and one worker was stopped for 4 ms in every 8 (`--busy-nodes 1`). Other work disturbed these cores. These runs had an earlier, less patient rule. The iterations' seconds:
 
 | | Each run | Median |
 |---|---|---|
@@ -76,6 +79,9 @@ The hardest one's contrast changed by 0.9 to 9.4% with moves, and by 1.4 to 7.1%
 
 ## What went wrong
 
+- **On 16 real machines, the first rule's one move probably lost about 15 s of 389.** It came after iteration 9, for a node at 2.5 times the median's time, and took 10 s at about 200 MB/s.
+  That node then recovered, and another was slow from iteration 47 on, but memory let no share grow by over 1.05. For want of memory, the seven iterations after the move were stacked.
+  Five other moves were refused only after the solve had wound down for them. So the rule now knows the links' rates from the start, and its patience counts a move's bytes. That has not run on real machines.
 - The first model took all time outside the work to grow with the largest share. But much of it is the cores' handling of messages, which a slow node sheds too. It refused good moves until the kernel's time in transit told the two apart.
 - Kernels are laid out for one vector width, so moving them between unlike processors gave a wrong volume. Such teams now make them again.
 

@@ -27,9 +27,10 @@ _NEIGHBOURHOODS = (0, 8, 4)
 _LEAST_GAIN = 0.05  # of an iteration
 _COLD_ITERATIONS, _COLD_SECONDS = 1.5, 0.2
 """What a move costs beside its bytes: fresh memory, and entries that begin afresh."""
-_PATIENCE = 0.2
-"""The share of that cost which the old shares must have lost. It doubles with each refusal."""
+_PATIENCE = 0.5
+"""The share of a move's whole cost that the old shares must have lost."""
 _MARGIN = 1.5
+_RELIEF = 0.75
 
 
 class Work(NamedTuple):
@@ -77,10 +78,10 @@ class _Iteration(NamedTuple):
 class Balance:
     """The leader's view of one epoch. No share may exceed `growth` times an even one."""
 
-    def __init__(self, partition: Partition, growth: float) -> None:
-        self._growth, self._patience = growth, _PATIENCE
+    def __init__(self, partition: Partition, growth: float, freight: Freight) -> None:
+        self._growth, self._freight, self._best_rates = growth, freight, freight.rates
         self._history = deque[_Iteration](maxlen=_REMEMBERED)
-        self._gains = deque[float](maxlen=_JUDGED)
+        self._gains = deque[float](maxlen=_REMEMBERED)
         """The share of each iteration since the last move that the candidate would have saved."""
         self._speeds = np.ones(len(partition.rows))
         self._adopt(partition)
@@ -103,40 +104,46 @@ class Balance:
             self._gains.append(1 - now.seconds(self._candidate, held) / now.seconds(held, held))
         self._history.append(now)
         self._age += 1
+        lack = (self._best_rates - self._freight.rates) * 0.5 ** (1 / _HALF_LIFE)
+        self._freight = self._freight._replace(rates=self._best_rates - lack)  # links recover too
         self._draw_up()
 
     def is_due(self, left: int) -> bool:
-        """Whether a move may repay within the iterations `left`, if its bytes are cheap."""
+        """Whether a move would repay within the iterations `left`, at the links' last rates."""
         if len(self._gains) < _LEAST_JUDGED or self._gain < _LEAST_GAIN:
             return False
-        has_lost_enough = sum(self._gains) * self._usual >= self._patience * self._cold
-        return has_lost_enough and self._saved(self._gain, left) >= _MARGIN * self._cold
+        return self._best_move(left) is not None
 
-    def would_relieve(self, rank: int) -> bool:
+    def would_relieve(self, rank: int, left: int) -> bool:
         """Whether a move is in prospect that takes a good part of this node's work from it."""
-        is_untried = self._patience == _PATIENCE
-        return bool(is_untried and self._candidate.rows[rank] <= 0.75 * self._held.rows[rank])
+        best = self._best_move(left, is_patient=False)
+        return bool(best and best.rows[rank] <= _RELIEF * self._held.rows[rank])
 
-    def decide(self, left: int, freight: Freight) -> Partition | None:
-        """The shares from now on, if moving to them repays. The caller must then move."""
-        now, partition = self._seconds(self._held), self._partition
+    def decide(self, left: int, rates: np.ndarray) -> Partition | None:
+        """The shares from now on, if moving still repays at these `rates`. The caller must move."""
+        self._freight = self._freight._replace(rates=rates)
+        self._best_rates = np.maximum(self._best_rates, rates)
+        if not (best := self._best_move(left)):
+            return None
+        self._adopt(self._partition.with_counts(*best))
+        return self._partition
+
+    def _best_move(self, left: int, is_patient: bool = True) -> _Counts | None:
+        now, lost = self._seconds(self._held), sum(self._gains) * self._usual
         hoped, best, most = now - self._seconds(self._candidate), None, 0.0
-        for together in _NEIGHBOURHOODS if hoped > 0 else ():
-            rows = partition.rows_for(self._speeds, self._growth, together)
+        for together in _NEIGHBOURHOODS if hoped > 0 and self._gain > 0 else ():
+            rows = self._partition.rows_for(self._speeds, self._growth, together)
             counts = self._candidate._replace(rows=rows)
             gain = self._gain * (now - self._seconds(counts)) / hoped
-            cost = self._cold + self._transfer_seconds(counts, freight)
-            if (net := self._saved(gain, left) - _MARGIN * cost) > most:
+            cost = self._cold + self._transfer_seconds(counts)
+            net = self._saved(gain, left) - _MARGIN * cost
+            if net > most and (not is_patient or lost >= _PATIENCE * cost):
                 best, most = counts, net
-        self._gains.clear()
-        self._patience = _PATIENCE if best else 2 * self._patience
-        if not best:
-            return None
-        self._adopt(partition.with_counts(*best))
-        return self._partition
+        return best
 
     def _adopt(self, partition: Partition) -> None:
         self._partition, self._age = partition, 0
+        self._gains.clear()
         self._candidate = self._held = _Counts(partition.row_counts, partition.plane_counts)
 
     def _draw_up(self) -> None:
@@ -163,7 +170,9 @@ class Balance:
     def _gain(self) -> float:
         """Only as far as it still holds."""
         return (
-            float(min(np.mean(self._gains), np.median([*self._gains][-3:]))) if self._gains else 0
+            float(min(np.mean([*self._gains][-_JUDGED:]), np.median([*self._gains][-3:])))
+            if self._gains
+            else 0
         )
 
     @property
@@ -178,7 +187,8 @@ class Balance:
         """Speeds that have lasted beyond the horizon may last as long again."""
         return gain * self._usual * min(left, max(_HORIZON, self._age))
 
-    def _transfer_seconds(self, counts: _Counts, freight: Freight) -> float:
+    def _transfer_seconds(self, counts: _Counts) -> float:
+        freight = self._freight
         crossing = np.abs(np.cumsum(counts.rows - self._held.rows)[:-1])
         rows = np.minimum(crossing, self._held.rows.max()) * freight.row_bytes / freight.rates
         own_rates = np.maximum(np.r_[freight.rates, 0], np.r_[0, freight.rates])

@@ -14,18 +14,16 @@ from nearhit.state.arrays import Array
 from nearhit.state.offload.pager import in_memory
 from nearhit.team.mesh import Mesh
 
-_PROBE_BYTES = 8 << 20
-
 Using = Callable[[list[np.ndarray]], AbstractContextManager[None]]
 """Brackets work on views that may lie on a disk."""
 
 
-def link_rates(mesh: Mesh) -> np.ndarray:
-    """Collective. The bytes a second between each rank and the next, while all send both ways."""
+def link_rates(mesh: Mesh, size: int) -> np.ndarray:
+    """Collective. The bytes a second between each rank and the next, as all swap `size` bytes."""
     sides = [peer for peer in (mesh.rank - 1, mesh.rank + 1) if 0 <= peer < mesh.size]
     tag, seconds = ("probe", mesh.next_call(), 0), np.zeros((2, mesh.size))
     mesh.barrier()
-    began, probe = time.perf_counter(), np.zeros(_PROBE_BYTES, np.uint8)
+    began, probe = time.perf_counter(), np.zeros(size, np.uint8)
 
     def swap(peer: int) -> None:
         mesh.post(peer, tag, probe)
@@ -33,7 +31,7 @@ def link_rates(mesh: Mesh) -> np.ndarray:
         seconds[int(peer > mesh.rank), min(peer, mesh.rank)] = time.perf_counter() - began
 
     parallel_map(swap, sides, len(sides))
-    return np.asarray(_PROBE_BYTES / mesh.allreduce(seconds).max(0)[:-1])
+    return np.asarray(size / mesh.allreduce(seconds).max(0)[:-1])
 
 
 def move_rows(

@@ -111,7 +111,7 @@ class Pace(epoch.Pace):
         if is_saving:  # a save loads the leader most, whoever that is
             lateness = np.r_[0, lateness[1:]]
         found = self._stragglers.judge(seconds, lateness, work.stepping, left)
-        if not found or (self._sharing and self._sharing.would_relieve(found.rank)):
+        if not found or (self._sharing and self._sharing.would_relieve(found.rank, left)):
             return
         if self._is_shared():
             return self._forget()

@@ -22,6 +22,8 @@ from nearhit.team.moving import link_rates
 
 log = logging.getLogger(__name__)
 
+_MOST_PROBE_BYTES = 8 << 20
+
 _Counts = tuple[list[int], list[int]]
 """Each rank's rows and planes."""
 
@@ -45,8 +47,8 @@ class Sharing:
     ) -> None:
         self._mesh, self._engine, self._backend = mesh, engine, backend
         self._room, self._saver, self._previews = room, saver, previews
-        may_move = room.growth > 1 and backend.steps_on_host and not mesh.rank
-        self._balance = Balance(backend.local.partition, room.growth) if may_move else None
+        self._must_begin = room.growth > 1 and backend.steps_on_host
+        self._balance: Balance | None = None
         self.is_wanted = self._is_agreed = False
 
     def judge(
@@ -56,6 +58,8 @@ class Sharing:
 
         True after a move.
         """
+        if self._must_begin:
+            self._begin()
         self._is_agreed |= was_wanted
         if self._balance:
             self._balance.note(seconds, work)
@@ -69,27 +73,36 @@ class Sharing:
                 self._move(self._backend.local.partition.with_counts(*map(np.array, counts)))
         return bool(counts)
 
-    def would_relieve(self, rank: int) -> bool:
+    def would_relieve(self, rank: int, left: int) -> bool:
         """Leader: whether a move may spare the team from leaving this node behind."""
-        return bool(self._balance and self._balance.would_relieve(rank))
+        return bool(self._balance and self._balance.would_relieve(rank, left))
+
+    def _begin(self) -> None:
+        """Collective. After the first step, which has sent no planes."""
+        backend, rates, self._must_begin = self._backend, self._link_rates(), False
+        parts = backend.local.arrays.saved(Saves.ONCE, Saves.ALWAYS)
+        row = sum(part.values[0].nbytes for part in parts)
+        kernels = backend.declared.kernels(backend.planes.operator)
+        freight = Freight(row, kernels.most_bytes(kernels.shape[0]), rates)
+        if not self._mesh.rank:
+            self._balance = Balance(backend.local.partition, self._room.growth, freight)
+
+    def _link_rates(self) -> np.ndarray:
+        volume = self._backend.declared.data_term.most_bytes(self._mesh.size)
+        return link_rates(self._mesh, min(volume, _MOST_PROBE_BYTES))
 
     @property
     def _takes_the_staging(self) -> bool:
         """Whether a larger share may need the memory that a running save is in."""
-        return (
-            self._room.budget_at(self._room.growth).snapshot < self._backend.store.budget.snapshot
-        )
+        largest = self._room.budget_at(self._room.growth)
+        return largest.snapshot < self._backend.store.budget.snapshot
 
     def _decide(self, left: int, is_saving: bool) -> _Counts | None:
         """Collective, for the links' rates."""
-        backend, rates = self._backend, link_rates(self._mesh)
+        rates = self._link_rates()
         if not self._balance or (is_saving and self._takes_the_staging):
             return None
-        parts = backend.local.arrays.saved(Saves.ONCE, Saves.ALWAYS)
-        row = sum(part.values[0].nbytes for part in parts)
-        kernels = backend.declared.kernels(backend.planes.operator)
-        new = self._balance.decide(left, Freight(row, kernels.most_bytes(kernels.shape[0]), rates))
-        if not new:
+        if not (new := self._balance.decide(left, rates)):
             return None
         counts = new.row_counts.tolist(), new.plane_counts.tolist()
         log.info("after iteration %d, rows %s and planes %s", self._engine.iteration, *counts)
