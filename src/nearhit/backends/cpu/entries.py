@@ -80,5 +80,8 @@ class Entries:
 
     @property
     def memory(self) -> list[np.ndarray]:
-        ledger = (np.frombuffer(each.memory, np.uint8) for each in (self.held_rows, self.dues_rows))
-        return [self.gradient_rows, *ledger, *self.owed.values()]
+        """What the first iterations write."""
+        arrays = [self.gradient_rows, np.frombuffer(self.held_rows.memory, np.uint8)]
+        owned = [self.owed, *(self.trends.owned if self.trends else ())]
+        arrays += [plane for table in owned for plane in table.values()]
+        return arrays + (self.trends.held if self.trends else [])
