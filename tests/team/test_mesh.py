@@ -12,6 +12,7 @@ from nearhit.jobs.records import Endpoint
 from nearhit.jobs.worker.listener import Listener
 from nearhit.team import silence
 from nearhit.team.mesh import Mesh, MeshBroken
+from nearhit.team.moving import are_links_fast
 from nearhit.team.scatter import share_long
 from tests.recon.jobs import wait_for
 from tests.team.ranks import on_each_rank
@@ -250,3 +251,8 @@ def test_a_late_handler_gets_every_message_even_of_the_same_tag():
         return got
 
     assert on_each_rank(2, task)[1] == [0, 1, 2]
+
+
+def test_every_node_judges_the_links_alike_by_their_rate_for_each_core():
+    assert on_each_rank(3, lambda mesh: are_links_fast(mesh, 10**6)) == [False] * 3
+    assert on_each_rank(3, lambda mesh: are_links_fast(mesh, 0)) == [True] * 3

@@ -89,6 +89,26 @@ Nanoseconds for each value on one busy core of a Xeon, with AVX2, for normal int
 Huffman's code would also need the values sorted into classes and packed, and a table for each class in each message. At 3 bits it saves 0.17 bit, worth 0.15 ns, for a nanosecond more.
 So the coder is our own, in portable C. It needs no table, and serves a message of one piece as well as one of thousands.
 
+Keeping a piece in registers, and bytes in any order, then took another fifth off the coding and a quarter off the decoding.
+
+## What it costs, and fast links
+
+A chip of 512²×128 on four nodes of one busy Xeon, over sockets. Times are those of the whole iteration.
+
+| Codes | Bits, with boundary rows | Of the exact solve's | Core-nanoseconds a value |
+|---|---|---|---|
+| **Stepped, with trends** | 3.03 | 9.5% | 18.9 |
+| Stepped, without | 4.04 | 12.6% | 17.9 |
+| **Scaled, as on a disk** | 6.51 | 20% | 13.7 |
+
+The goals were 6% of the bytes, and less processor time than before. **Both were missed,** unless the links' own processor time is counted.
+On two such nodes, over 40 iterations and before the coder's last change, the ports and the coder took 7.0 ns for the earlier codes' 4.6, and sent 4.1 bits for 8.8. The forward pass alone took a fifth less.
+A chip of 2048²×512 on 16 Zen 4 machines, in one run of the first version, sent 305 GB and took 389 s. Version 0.5.0 took 381 s there. In iterations 12 to 19 the codes took 21% of the cores' time, and the transforms and TV 27%.
+Its codes had room for 16 bits in most iterations. With trends they now have 8 from about the seventeenth, which changed no figure of accuracy.
+
+Scaled codes cost 3.5 bits more in each direction, which on those machines is about the processor time that they save, and more of the links' time.
+So they are used where a link has 300 MB/s for each core, nearly three times as much, and within one machine. That limit is counted, and was not raced on real links.
+
 ## Bands, the rival
 
 `experiments/iteration/bands.py` gives each owner neighbouring planes, and rotates them so that half of the mixes lie in the padding. It has the product's steps, trends and coder, and no hits. A chip of 192²×48:

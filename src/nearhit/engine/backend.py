@@ -100,7 +100,7 @@ class CachedPasses(Protocol):
 
     @property
     def crosses_links(self) -> bool:
-        """Whether planes go to other nodes, and so travel as stepped codes."""
+        """Whether planes cross links so slow that they are to travel as stepped codes."""
 
     @property
     def has_trends(self) -> bool:

@@ -107,6 +107,16 @@ def test_an_existing_volume_is_kept_unless_asked(scan, tmp_path):
     assert solve(scan, tmp_path / "v.h5", nodes=2, iterations=2, overwrite=True)[0].any()
 
 
+def test_sockets_within_one_machine_carry_the_cheaper_and_longer_codes(tmp_path, monkeypatch):
+    simulate(scan := tmp_path / "scan.h5", size=128, slices=32)
+    options = {"slices": 32, "nodes": 2, "iterations": 30, "memory": "200M", "cache": "on"}
+    volume, fast = solve(scan, tmp_path / "fast.h5", **options)
+    monkeypatch.setenv(SOCKETS_ONLY_VARIABLE, "1")
+    other, slow = solve(scan, tmp_path / "slow.h5", **options)
+    assert fast.near_misses and slow.bytes_sent < 0.8 * fast.bytes_sent
+    assert distance(volume, other) <= 1e-4
+
+
 def test_between_machines_misses_travel_as_differences(tmp_path, monkeypatch):
     monkeypatch.setenv(SOCKETS_ONLY_VARIABLE, "1")
     simulate(tmp_path / "scan.h5", size=128, slices=32)
@@ -116,7 +126,7 @@ def test_between_machines_misses_travel_as_differences(tmp_path, monkeypatch):
     assert exact_run.near_misses == 0
     assert run.hit_rate > 0.05
     assert run.near_misses == run.lookups - run.hits_local
-    assert run.bytes_sent < 0.3 * exact_run.bytes_sent
+    assert run.bytes_sent < 0.2 * exact_run.bytes_sent
     assert distance(cached, exact) <= 0.003
 
 

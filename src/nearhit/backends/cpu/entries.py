@@ -40,8 +40,9 @@ class Entries:
         self.held_rows = local.arrays.allocate_banded(declared.held, local.cuts, 2 * block)
         self.owed = planes.exchange.table(declared.owed) if rounds else {}
         self.dues_rows = local.arrays.allocate_banded(declared.dues, local.cuts, block)
+        self.are_stepped = planes.is_streaming and not planes.has_fast_links
         has_room = local.store.budget.has_trends and not local.store.is_on_disk
-        self.trends = Trends(local, planes) if planes.is_streaming and has_room else None
+        self.trends = Trends(local, planes) if self.are_stepped and has_room else None
         self.met_damage = False
         """Whether this node has, in any entry, since the last fresh start."""
         self.held_rows.forgive(note := self._noting())

@@ -141,9 +141,9 @@ class Cached:
         self._stack = stack
         self._stepper, self._local, self._planes = stepper, stepper.local, stepper.planes
         self.state, self._room, self._sketch = stepper.fista.state, room, Sketch(seed)
-        self.crosses_links = self._planes.is_streaming
-        self.rounds = self.crosses_links or self._local.store.is_on_disk
+        self.rounds = self._planes.is_streaming or self._local.store.is_on_disk
         self.entries = Entries(self._local, self._planes, self.rounds)
+        self.crosses_links = self.entries.are_stepped
         self.has_trends = self.entries.trends is not None
         self._stream_room = StreamRoom(room)
         self.key_size = 2 * self._sketch.size

@@ -17,5 +17,7 @@ class Hardware(NamedTuple):
     """Whether that limit has room for the whole team's planes, which shared memory maps."""
     sockets_only: bool = False
     """Whether to use sockets even where memory could be shared."""
+    has_fast_links: bool = False
+    """Whether bytes between the nodes cost less than the work of making them few."""
     growth: float = 1.0
     """How many times an even share of the work a node with more cores may take."""

@@ -48,6 +48,7 @@ class NodePlanes:
         self.exchange = open_exchange(local.team, pool, local.allocate, may_share, by_owner)
         self.is_streaming = isinstance(self.exchange, SocketExchange) and local.team.size > 1
         """Whether planes cross links, so that they are best sent as soon as they are made."""
+        self.has_fast_links = hardware.has_fast_links
         self.stacks = PlaneStacks(self.exchange, local)
         self.operator = Planes(local.geometry)
         self.kernels: dict[int, np.ndarray] = {}

@@ -246,8 +246,10 @@ class Planner:
         return Plan(np.arange(self._count), Bits(WHOLE, WHOLE), self._fresh_turn(at), fresh=True)
 
     def _fresh_turn(self, at: Moment) -> Turn:
+        """In the middle of a solve it keeps dues, since rounding whole inputs leaves a debt."""
         none = self._none
-        return Turn(none, none, none, none, Momenta.at(at.iteration, self._momentum), 0.0)
+        keeps = ~none if self._allowance and at.iteration > _LEARNING else none
+        return Turn(none, none, none, keeps, Momenta.at(at.iteration, self._momentum), 0.0)
 
     def _count_in(self, turn: Turn | None, fresh: bool) -> None:
         self._turn, self._sent = turn, np.zeros(self._count)

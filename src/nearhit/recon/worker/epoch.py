@@ -72,6 +72,7 @@ from nearhit.state.disks.store import PackStore
 from nearhit.state.records import Manifest, copies_to_keep
 from nearhit.state.saves import tiling
 from nearhit.state.saves.saver import is_linked
+from nearhit.team.moving import are_links_fast
 
 _SAMPLES = "samples"
 _KEPT_OF_DISCARDED = "change", "iteration_seconds", "repaired_pixels", "shortening"
@@ -266,12 +267,17 @@ class Epoch(BaseEpoch):
     ) -> HostBackend:
         """Collective."""
         members, limit = self._team.members, self._node.memory
+        cores, one_host = [each.cores for each in members], len({m.host for m in members}) == 1
+        sockets_only = bool(os.environ.get(SOCKETS_ONLY_VARIABLE))  # as if the links were slow
+        is_cached = prepared.spec.problem.tolerance is not None
+        is_fast = one_host or (is_cached and are_links_fast(self._mesh, max(cores)))
         hardware = Hardware(
-            [member.cores for member in members],
-            one_host=len({member.host for member in members}) == 1,
+            cores,
+            one_host=one_host,
             is_limited=limit is not None,
             may_map_team=(limit or 0) >= needs_of(prepared, members).sharing_memory,
-            sockets_only=bool(os.environ.get(SOCKETS_ONLY_VARIABLE)),
+            sockets_only=sockets_only,
+            has_fast_links=not self._mesh.share(sockets_only, bool) and is_fast,
             growth=growth,
         )
         seed = xxhash.xxh3_64_intdigest(self._job.encode())
