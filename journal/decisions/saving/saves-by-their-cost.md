@@ -40,6 +40,10 @@ Where links cost 7 core-seconds a GB, a save costs several iterations. There one
 Until one has been measured, the cost is taken as a quarter of the duration. A half was tried first, as the safer guess. It made the first gap too long, and the crash 19% where 15% could be had.
 A low guess is harmless, since the allowance counts what was really spent.
 
+By itself, on three one-core imitation machines at 512²×128, the rule took the saves from four to two and the bytes sent from 8.5 to 7.3 GB. The machine was too busy to compare seconds.
+On the slab, four saves of the state and one of the last iteration become one, which is about 23 s by count.
+The price is that a crash can repeat half of a short job: 37 and 43 of 80 iterations in two trials.
+
 ## The last iteration
 
 | Option | An undisturbed slab | A crash in a long write |
@@ -49,7 +53,7 @@ A low guess is harmless, since the allowance counts what was really spent.
 | Stage it from a timer, during the writing | 0 | No iteration, but the misfit and the sinks could never use the state's memory |
 | **Stage it at once, and send it if the writing has taken four saves' time** | The copy in memory: 0.15 s, by count | No iteration, from then on |
 
-It is also sent as soon as a node drains, the job parks, or naming the volume fails. A job without the memory for a snapshot does without, since staging would cost it a pass over its disk.
+It is also sent as soon as a node drains, the job parks or is told to stop, or naming the volume fails. A job without the memory for a snapshot does without, since staging would cost it a pass over its disk.
 
 ## After a failure
 

@@ -287,6 +287,8 @@ class BaseEpoch(ABC):
         while not self._mesh.ended.is_set():
             with suppress(RegistryUnavailable):
                 self._orders = self._link.follow() or self._orders
+                if self._started and self._orders.suspend:
+                    self._saving.stop_standing_by()
                 self._changes.note_wanted(self._team.members, self._orders.settings.nodes)
                 self._post()
                 if not self._link.registry_is_down:

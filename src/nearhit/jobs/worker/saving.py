@@ -350,13 +350,14 @@ class Saving:
 
     def wait(self, seconds: float = math.inf) -> bool:
         """Wait for the running save, unless it has been much slower than saves should be."""
-        self._stop_standing_by()
+        self.stop_standing_by()
         until = min(self._began + self.patience, awake() + seconds)
         while awake() < until and not self._idle.wait(LOOK_SECONDS):
             self._mesh.check()
         return self._is_idle()
 
-    def _stop_standing_by(self) -> None:
+    def stop_standing_by(self) -> None:
+        """Leader: the job needs the save that it has only staged, if there is one."""
         if self._stands_by:
             self._began, self._stands_by = awake(), False
 
@@ -461,7 +462,7 @@ class Saving:
         until = awake() + self._schedule.seconds_of_long_writing
         while self._stands_by and not self._mesh.ended.wait(LOOK_SECONDS):
             if awake() >= until or self._changes.drain:
-                self._stop_standing_by()
+                self.stop_standing_by()
         self._mesh.check()
         self._mesh.share(None, None, (_GO, iteration, 0))
 
