@@ -148,10 +148,12 @@ def test_a_job_that_writes_quickly_sends_no_last_save(solved):
     assert solved.saving._idle.wait(10) and not solved.saver.secure_all.called
 
 
-@pytest.mark.parametrize("cause", ["long writing", "a drain", "a wait"])
+@pytest.mark.parametrize("cause", ["long writing", "a drain", "a wait", "a stop"])
 def test_the_last_save_travels_once_there_is_cause(solved, cause):
     if cause == "a wait":
         solved.saving.wait()
+    if cause == "a stop":
+        solved.saving.stop_standing_by()
     solved.changes.drain = cause == "a drain"
     for _ in range(100):
         solved.now[0] += cause == "long writing"

@@ -45,7 +45,8 @@ def list_(cluster: _Place) -> None:
             continue
         job_records = JobRecords(handle.registry, job)
         progress, status = job_records.progress.peek(), found.get(job, record.status)
-        reached = f"{progress.iteration if progress else 0}/{stored.iterations or '?'}"
+        done = max(progress.iteration if progress else 0, record.saved_iteration or 0)
+        reached = f"{done}/{stored.iterations or '?'}"
         saved = "-" if record.saved_iteration is None else record.saved_iteration
         outputs = ", ".join(stored.outputs)
         if isinstance(stored, Reconstruction) and status == "done":
