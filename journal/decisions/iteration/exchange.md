@@ -75,6 +75,7 @@ One thread packed all of a node's messages, and the link's thread unpacked them 
 
 Now the planes go in up to five trips, of at least 1 MiB for each peer. The solver's threads pack and unpack, and an answer is unpacked straight into its place.
 A node posts every wave before it takes in its own rows, or its own planes would take the cores that the others are waiting for.
+For the same reason it unpacks nobody's rows until then. Otherwise the last node does that for all the others in the middle of its step. That gain was not measured.
 
 Two imitation machines of two cores at 1.5 Gbit/s solved 512²×128, changing between the two ways every four iterations. Three traced iterations of each:
 

@@ -70,6 +70,8 @@ class Trip:
         self._route: Route = (RelayedRoute if relayed else DirectRoute)(mesh, plan)
         self._changed = threading.Condition()
         self._error: BaseException | None = None
+        self._packed: list[Callable[[], None]] | None = []
+        """Unpacking that waits until this node has sent rows, for which all others wait."""
 
     @property
     def is_over(self) -> bool:
@@ -80,10 +82,11 @@ class Trip:
         """Send some of this node's rows: each block has `block[layer]` for one range of them."""
         sent, arrivals = self.post(blocks)
         self.keep(arrivals)
+        self.unpack()
         return sent
 
     def post(self, blocks: Sequence[Block]) -> tuple[list[Future[None]], Arrivals]:
-        """The first half of `send`. The second is to `keep` the arrivals."""
+        """The first half of `send`. The second is to `keep` the arrivals, and to `unpack`."""
         first = self._source.spans[self._mesh.rank].start
         placed = [(shifted(rows, first), block) for rows, block in blocks if length(rows)]
         return self._route.send_rows(placed) if placed else ([], Arrivals())
@@ -100,12 +103,23 @@ class Trip:
 
         # Other nodes wait for what a relay passes on, so that must not queue behind planes.
         if packing and plan.packers and len(message) >= _LONG and kind in (ROWS, ANSWER):
+            with self._changed:
+                if self._packed is not None:
+                    return self._packed.append(keep)
             plan.packers.submit(self._attempt, keep)
         else:
             keep()
 
+    def unpack(self) -> None:
+        """From now on, long messages are unpacked as they come."""
+        with self._changed:
+            packed, self._packed = self._packed, None
+        for keep in packed or ():
+            self._pool.submit(self._attempt, keep)
+
     def wait(self) -> None:
         """For every answer, and so for this node's own work too."""
+        self.unpack()
         with self._changed:
             while not (self._error or self.arrived.all()):
                 self._mesh.check()
@@ -178,6 +192,7 @@ class Waves:
             for trip, layers in zip(self.trips, self._layers, strict=True)
         ]
         for trip, (_, arrivals) in zip(self.trips, posted, strict=True):
+            trip.unpack()
             trip.keep(arrivals)
         return [message for sent, _ in posted for message in sent]
 
