@@ -69,6 +69,7 @@ Lines that are an odd number of cache lines apart changed no pass by over 5% on 
 [TV's seams](seams.md) then took the three passes to 152 ms, against 175. With a work array of 16 bits for changes the planes take 177 ms, against 242.
 
 With that work array we ran the tester's scans again, and 112 fresh ones, of which 48 had 10, 21 or 43 iterations. The worst placed feature changed by 1.9%.
+Three bead plates of 512²×128 had 0.6%. No faint feature was tried at 1024.
 
 ## The whole job
 

@@ -11,6 +11,7 @@ from benchmarks.reuse.trials import drifts
 from nearhit.cache.remote.fetch import SOCKETS_ONLY_VARIABLE
 from nearhit.engine.payoff import ALWAYS_CACHE_VARIABLE
 from nearhit.lamino.simulation.scan_file import write_scan
+from nearhit.scans.volumes.drift import measure_drift
 from nearhit.scans.volumes.reading import open_volume
 from tests.recon.jobs import TILT, read, simulate
 
@@ -114,6 +115,21 @@ def test_other_jobs_keep_the_cache(scan, memory, tmp_path, monkeypatch):
     write(tmp_path, 320, **scan)
     run = solve(tmp_path, memory=memory, slices=32)
     assert run.cache and run.lookups and not says_so(run)
+
+
+def test_an_incremental_job_resumes_on_other_nodes(tmp_path, gate):
+    write(tmp_path, 320)
+    job = {"slices": 32, "iterations": 30}
+
+    def interrupt(progress):
+        if progress.saved_iteration:
+            raise KeyboardInterrupt
+
+    with gate.shut(20), pytest.raises(KeyboardInterrupt):
+        solve(tmp_path, progress=interrupt, save_every=7, **job)
+    run, exact = solve(tmp_path, nodes=3, **job), solve(tmp_path, "exact.h5", cache="off", **job)
+    assert run.resumed_from and run.near_misses and len(run.hits) == 30
+    assert 0 < measure_drift(read(run.volumes[0]), read(exact.volumes[0])).whole < 2e-5
 
 
 def test_a_short_job_takes_increments_too(tmp_path):
