@@ -60,6 +60,8 @@ The route between machines doesn't refresh, and its nodes would gain 5%. For bea
 | 8 of 128³ | 5.2 (10.3), 1.0% | 5.8 (9.1), 1.0% |
 | 4 of 384²×96 | 2.8 (3.1), 0.7% | 2.9 (3.1), 0.9% |
 | 4 of 512²×128 | 4.5 (12.0), 0.9% | 5.5 (11.0), 0.6% |
+| One of 768²×48 | 4.2, 0.5% | 5.0, 0.9% |
+| One of 768²×128 | 8.5, 0.6% | 8.9, 0.4% |
 
 ## What failed
 

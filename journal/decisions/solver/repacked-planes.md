@@ -80,6 +80,6 @@ took 5.6, 4.9 and 4.5 s for 9.2, 4.9 and 4.6, which shows no gain there. We did 
 ## Checks
 
 On three thin slabs of 3 to 24 slices, repacking moved the 80th iterate as far as changing the data term's last bit does: local changes of 0.3, 1.7 and 19 millionths, against 0.2, 1.4 and 56.
-Five random jobs of 3 to 30 slices, at up to 60°, had the same bits on one node, in shared memory, over sockets and at the least memory.
+Seventeen random jobs of 3 to 30 slices, at up to 60°, had the same bits on one node, in shared memory, over sockets and at the least memory.
 
 The mixing's blocks were first sized by the new period. By count, a thread of a 2048² slab of 8 slices would have held 50 MB of the old planes, which no plan had room for. They are now sized by those.
