@@ -41,7 +41,7 @@ def test_a_long_message_reaches_every_rank_and_costs_the_leader_no_more_than_twi
     message = np.random.default_rng(size).bytes(size)
 
     def task(mesh):
-        received = share_long(mesh, b"" if mesh.rank else message).tobytes()
+        received = share_long(mesh, b"" if mesh.rank else message, 0).tobytes()
         mesh.barrier()
         return received == message and mesh.bytes_sent < 2 * size + 100
 

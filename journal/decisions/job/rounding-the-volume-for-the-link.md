@@ -24,4 +24,4 @@ In a noisy run its step is 100 to 500 millionths, so a feature of 300 millionths
 Today's step changes no mean of 3³ voxels by more than 1.1 millionths in these two volumes, and 3 at the very most. It applies at every size, and takes no more time to pack than the floats did.
 
 The step is a power of two, so zeros stay zeros and no sign changes. It applies only to rows that pass through a command, in a job that uses the cache. An exact job keeps every bit on every route.
-This is rounding, and no reuse. By its bytes the slab's writing should fall from 13 s to 9.
+This is rounding, and no reuse. By its bytes the slab's writing should take 9 s. On [slower machines](touching-memory-ahead.md#what-real-machines-showed) it took 11.7, at about 390 MB/s on the link.

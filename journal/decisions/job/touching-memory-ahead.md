@@ -40,7 +40,7 @@ use three connections a node in place of one: in the same run the nodes' rows tr
 
 ## Kernels beside the examination
 
-Repacked planes need two more trips for their kernels. They depend on the grid but not on the axis, so the nodes make them for the expected grid once the small copy is collected, on a backend that is then thrown away.
+Repacked planes need two more trips for their kernels. They depend on the grid but not on the axis, so the nodes make them for the expected grid during the examination, on a backend that is then thrown away.
 
 | On 32 AMD EPYC cores, three runs in turn | Examination, and then kernels | Both together |
 |---|---|---|
@@ -63,3 +63,25 @@ The same runs, with a command's link of 1.6 Gbit/s, from a file of 1.3 GB. Their
 
 So **here the set-up gained nothing:** the senders took from the screening what the reading gained. This link needs 4.9 s for the frames, and so was nearly hidden before.
 The slab's needs 12 s, of which 6 were idle.
+
+## What real machines showed
+
+One run of the slab at 3a185796, on 16 machines that were slower than the first time and had 8% of their time stolen. Version 0.5.0 ran on the same ones.
+
+| Seconds | 0.5.0 | With the changes above |
+|---|---|---|
+| Screening and survey | 6.4 | **11.1** |
+| Examination, now with 9.5 s of kernels | | 12.0 |
+| Fetching and transforming | 14.7 | 8.3 |
+| Backprojection | 9.5 | 7.1 |
+| Levels, misfit and writing | 28.6 | 12.6 |
+| All outside the iterations | 63 | 54 |
+
+All frames had come after 16 s, and the reserve was full after 10. Three things followed from the counters. None of them has been timed on such machines.
+
+- **The senders slowed the screening, though the command had 3.5 of its 8 cores idle.** So they share something else, most likely the interpreter's lock: 16 threads took it some thousand times a second, and screening is a chain of short steps.
+  They now have a process of their own. Not sending until the survey is over would have done as well in this run, but loses where the command's link is the limit.
+- **The kernels began 3.4 s after the team,** once the small copy was collected. That step's messages now carry tags, so the kernels begin at once. The examination's rounds were hidden in them.
+- **The reserve ran out** before the spectra had their memory, and the nodes spent 2 s on first touches again. It is now 56 bytes a voxel in place of 40.
+
+What is left is the four trips between all machines: two for the kernels, the spectra and the backprojected planes. They ran at 130 to 170 MB/s a node, with a third of the cores idle.

@@ -9,13 +9,16 @@ from nearhit.team.mesh import Mesh
 _PART_BYTES = 512 << 10
 
 
-def share_long(mesh: Mesh, message: bytes) -> np.ndarray:
-    """Collective. It flows down a binary tree in parts, so every level is busy at once."""
-    call, size = mesh.next_call(), mesh.share(len(message), int)
+def share_long(mesh: Mesh, message: bytes, turn: int) -> np.ndarray:
+    """Collective. It flows down a binary tree in parts, so every level is busy at once.
+
+    The number of this `turn` frees it from the order of the team's other calls.
+    """
+    size = mesh.share(len(message), int, ("long size", turn, 0))
     whole = np.empty(size, np.uint8) if mesh.rank else np.frombuffer(message, np.uint8)
     sending = []
     for part in batches(size, _PART_BYTES):
-        tag = "part", call, part.start
+        tag = "part", turn, part.start
         if mesh.rank:
             whole[part] = mesh.receive((mesh.rank - 1) // 2, tag)
         children = tree.children(mesh.rank, mesh.size, fan_out=2)

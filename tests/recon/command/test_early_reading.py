@@ -164,6 +164,17 @@ def test_only_the_same_scan_takes_early_frames(changes, stamp, expected):
     assert not early.of(source, "stamp")
 
 
+@pytest.mark.parametrize("is_touched", [False, True])
+def test_the_sender_serves_only_the_offered_files_and_ends_when_closed(tmp_path, is_touched):
+    with open_scan(ScanSource(str(path := faulty_scan(tmp_path)))) as scan:
+        offer = Offer(scan.source, ScanStamp(scan).text, (0, len(scan.angles)))
+    if is_touched:
+        os.utime(path, (0, 0))
+    with closing(sender := early_reading.FrameSender(offer, NODES, b"secret")):
+        assert bool(sender.address()) != is_touched
+    wait_for(lambda: sender._process.returncode is not None, "its end")
+
+
 @pytest.fixture(params=["sees the scan", "blind"])
 def machines(request, tmp_path):
     """A cluster's folder, and whether its three nodes are blind."""
@@ -186,7 +197,7 @@ def test_a_large_recipes_nodes_are_invited_only_to_touch_memory(tmp_path, machin
     (recipe := tmp_path / "scan.json").write_text('{"phantom": "chip", "size": 64}')
     monkeypatch.setattr(driver, "LARGE_JOB_BYTES", 0)
     monkeypatch.setattr(early_reading, "_SOLVE_VOXEL_BYTES", 2000)
-    monkeypatch.setattr(early_reading.EarlyReading, "_send", lambda *_: pytest.fail("sent"))
+    monkeypatch.setattr(early_reading.FrameSender, "address", lambda *_: invited.clear())
     serve, make, invited = early_reading.EarlyReading._serve, new_job.make_job, []
     monkeypatch.setattr(
         early_reading.EarlyReading, "_serve", lambda *given: (invited.append(1), serve(*given))
@@ -196,6 +207,7 @@ def test_a_large_recipes_nodes_are_invited_only_to_touch_memory(tmp_path, machin
     )
     options = {"lamino_angle": TILT, "slices": 16, "iterations": 5, "no_cache": True}
     nearhit.reconstruct(recipe, out=tmp_path / "helped.h5", cluster=machines[0], **options)
+    assert len(invited) == 3
     nearhit.reconstruct(recipe, out=tmp_path / "alone.h5", nodes=1, **options)
     np.testing.assert_array_equal(read(tmp_path / "helped.h5"), read(tmp_path / "alone.h5"))
 

@@ -25,10 +25,10 @@ from nearhit.errors import NearhitError
 from nearhit.jobs.client import reaching
 from nearhit.jobs.queue.room import solving_nodes
 from nearhit.parallel import split
-from nearhit.recon.job.early_frames import Measure, Measured, Offer, Reply
+from nearhit.recon.command.frame_sender import FrameSender
+from nearhit.recon.job.early_frames import Fetch, Measure, Measured, Offer, Reply
 from nearhit.recon.job.options import Options
-from nearhit.recon.job.packing import pack
-from nearhit.scans.frames import in_threads, thread_count
+from nearhit.scans.frames import in_threads
 from nearhit.scans.scan import Scan
 from nearhit.wire import Address, WireError
 from nearhit.wire.connection import Connection
@@ -36,7 +36,7 @@ from nearhit.wire.server import Server
 
 LARGE_JOB_BYTES = 64 << 30
 """Such a job's nodes gain by touching its memory ahead, even if it has no file to read."""
-_SOLVE_VOXEL_BYTES = 40
+_SOLVE_VOXEL_BYTES = 56
 _BACKPROJECTION_VOXEL_BYTES = 12
 _MOST_HELPERS = 128
 _ANSWER_SECONDS = 5.0
@@ -77,8 +77,7 @@ class EarlyReading:
         self._round: _Round | None = None
         self._is_screened = self._is_closed = False
         self._changed = threading.Condition()
-        # More would take the cores from the screening, which the whole job waits for.
-        self._packing = threading.Semaphore(max(thread_count() // 2, 1))
+        self._sender: FrameSender | None = None
 
     @contextmanager
     def screening(self) -> Iterator[Readers]:
@@ -92,6 +91,8 @@ class EarlyReading:
     def close(self) -> None:
         self._is_closed = True
         self._end_screening()
+        if self._sender:
+            self._sender.close()
         if self._server:
             self._server.close()
 
@@ -104,6 +105,9 @@ class EarlyReading:
             if invited := [node for node in helpers if node.host != here and self._fits(node)]:
                 self._to_read, self._to_measure = _shares(team, count), _shares(helpers, count)
                 self._offer = replace(self._offer, memory=self._memory // len(team))
+                together = self._scan.projections.stack.decoded_together or (1, 1)
+                if self._scan.is_large and together[0] == 1:
+                    self._sender = FrameSender(self._offer, invited, self._cluster.secret)
                 self._server = reaching.serve(invited, self._cluster.secret, self._serve)
                 arguments = invited, self._server.address, self._cluster.secret
                 threading.Thread(target=_invite, args=arguments, daemon=True).start()
@@ -139,12 +143,10 @@ class EarlyReading:
         if (name := link.receive(str)[0]) not in self._to_measure:
             return
         link.send(self._offer)
-        reply, stack = link.receive(Reply)[0], self._scan.projections.stack
-        if reply.sees_the_scan:
+        if (reply := link.receive(Reply)[0]).sees_the_scan:
             self._have_measured(link, self._to_measure[name])
-        elif self._scan.is_large and (stack.decoded_together or (1, 1))[0] == 1:
-            with suppress(NearhitError):  # screening meets the same frame
-                self._send(link, self._to_read[name], reply.room)
+        elif reply.room and self._sender and (sender := self._sender.address()):
+            link.send(Fetch(sender, self._to_read[name].start, self._to_read[name].stop))
         with self._changed:  # until then the node keeps what it has made ready
             self._changed.wait_for(lambda: self._is_closed)
 
@@ -165,17 +167,6 @@ class EarlyReading:
                     return now
                 self._changed.wait()
         return None
-
-    def _send(self, link: Connection, share: slice, room: int) -> None:
-        link.settimeout(_ANSWER_SECONDS)
-        for start, stop in self._scan.projections.only(share).batches():
-            with self._packing:
-                if room <= 0 or self._is_closed:
-                    return
-                frames = self._scan.read_raw(share.start + start, share.start + stop)
-                packed, room = pack([frames]), room - frames.nbytes
-                del frames
-            link.send(self._offer.chosen[0] + share.start + start, packed)
 
 
 def _receive_figures(link: Connection) -> tuple[Piece, Figures]:

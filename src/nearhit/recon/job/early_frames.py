@@ -2,7 +2,8 @@
 
 The worker connects and sends its node's name. It gets an `Offer`, and answers with a `Reply`.
 If it sees the scan, it then gets `Measure` requests, and sends a `Measured` for each piece.
-Otherwise it gets frames' numbers, each with the packed frames from there on.
+Otherwise it may be told where to `Fetch` them. There it names their range and its room, and gets
+frames' numbers, each with the packed frames from there on.
 """
 
 import msgspec
@@ -10,6 +11,7 @@ from msgspec.structs import replace
 
 from nearhit.checks.screening.sweep import Piece, SweepOrder
 from nearhit.scans.source import ScanSource
+from nearhit.wire import Address
 
 
 class Offer(msgspec.Struct, frozen=True):
@@ -29,6 +31,12 @@ class Reply(msgspec.Struct):
     sees_the_scan: bool
     room: int
     """For frames, in bytes."""
+
+
+class Fetch(msgspec.Struct):
+    sender: Address
+    start: int
+    stop: int
 
 
 class Measure(msgspec.Struct):

@@ -16,6 +16,7 @@ from nearhit.team.mesh import Mesh
 
 _FETCHED_SHARE = 1 / 16
 """Of its memory, what a node may fill with frames. Jobs reserve only nine tenths of a machine's."""
+_LEAVING = "leaving frames"
 _HANDED = "handed frames"
 
 _Layouts = dict[int, tuple[tuple[int, ...], str]]
@@ -39,27 +40,27 @@ class HeldFrames:
         self._early: dict[int, np.ndarray] = {}
         self._frames: dict[int, np.ndarray] = {}
         self._scan: tuple[ScanSource, str] | None = None
-        self._hang_up: Callable[[], None] | None = lambda: None
+        self._hang_ups: list[Callable[[], None]] | None = []
         self._lock = threading.Lock()
 
     def fed_by(self, hang_up: Callable[[], None]) -> None:
         """That is called once no more early frames are wanted, which may be so already."""
         with self._lock:
-            if self._hang_up:
-                self._hang_up = hang_up
+            if self._hang_ups is not None:
+                self._hang_ups.append(hang_up)
                 return
         hang_up()
 
     def add_early(self, first: int, frames: np.ndarray) -> None:
         """`first` counts on from the first chosen projection's number, past any skipped ones."""
         with self._lock:
-            if self._hang_up:
+            if self._hang_ups is not None:
                 self._early.update(enumerate(frames, first))
 
     def end_early(self) -> dict[int, np.ndarray]:
         with self._lock:
-            hang_up, early, self._hang_up, self._early = self._hang_up, self._early, None, {}
-        if hang_up:
+            hang_ups, early, self._hang_ups, self._early = self._hang_ups, self._early, None, {}
+        for hang_up in hang_ups or ():
             hang_up()
         return early
 
@@ -89,19 +90,23 @@ class HeldFrames:
         return {at: early[number] for at, number in enumerate(numbers) if number in early}
 
 
-def hand_over(held: dict[int, np.ndarray], views: int, team: list[Member], mesh: Mesh) -> None:
+def hand_over(
+    held: dict[int, np.ndarray], views: int, team: list[Member], mesh: Mesh, turn: int
+) -> None:
     """Collective. Each frame goes to the node that is to read it, which spares the command's link.
 
     A team's shares move when it loses a node, and when screening leaves frames out.
+    The number of this `turn` frees it from the order of the team's other calls.
     """
     shares = [range(views)[share] for share in split(views, mesh.size)]
     starts, leaving = [share.start for share in shares], {}
     for number in set(held).difference(shares[mesh.rank]):
         frame, reader = held.pop(number), bisect_right(starts, number) - 1
         if not team[reader].memory:
-            mesh.post(reader, (_HANDED, number, 0), np.ascontiguousarray(frame))
+            mesh.post(reader, (_HANDED, turn, number), np.ascontiguousarray(frame))
             leaving[number] = frame.shape, frame.dtype.str
-    for peer, sent in enumerate(mesh.share(mesh.gather(leaving, _Layouts), list[_Layouts])):
+    gathered = mesh.gather(leaving, _Layouts, (_LEAVING, turn, 0))
+    for peer, sent in enumerate(mesh.share(gathered, list[_Layouts], (_LEAVING, turn, 1))):
         for number in sent.keys() & shares[mesh.rank]:
             shape, dtype = sent[number]
-            held[number] = mesh.receive(peer, (_HANDED, number, 0)).view(dtype).reshape(shape)
+            held[number] = mesh.receive(peer, (_HANDED, turn, number)).view(dtype).reshape(shape)

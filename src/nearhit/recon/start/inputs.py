@@ -2,6 +2,7 @@
 
 from collections.abc import Callable, Iterator
 from contextlib import ExitStack, contextmanager, suppress
+from itertools import count
 from typing import Protocol
 
 import msgspec
@@ -51,18 +52,19 @@ class Inputs:
         self._team, self._node, self._held = team, team[mesh.rank], held
         self._fetched: FetchedFrames | None = None
         self._preparer: Preparer | None = None
+        self._turns = count()
 
     def preparer(self, last_use: bool = False) -> Preparer:
-        """Collective. It is kept until its last use."""
+        """Collective, but other threads may use the team. It is kept until its last use."""
         spec = self._spec
         if not (preparer := self._preparer):
-            preparer = Preparer(spec.source, self._shared_references())
+            preparer = Preparer(spec.source, self._shared_references(turn := next(self._turns)))
             held = self._held.of(spec.source, spec.scan_stamp)
-            hand_over(held, len(spec.problem.geometry.angles), self._team, self._mesh)
+            hand_over(held, len(spec.problem.geometry.angles), self._team, self._mesh, turn)
         self._preparer = None if last_use else preparer
         return preparer
 
-    def _shared_references(self) -> References:
+    def _shared_references(self, turn: int) -> References:
         """The command has measured them. On 64 nodes, reading them everywhere doubles the I/O."""
         stored = b""
         if self._mesh.rank == 0:
@@ -73,7 +75,7 @@ class Inputs:
                 with self._own_copy() as (scan, _):
                     stored = msgspec.msgpack.encode(scan.references()) if scan else b""
                 stored = stored or bytes(self._commands.ask(request).content)
-        return msgspec.msgpack.decode(share_long(self._mesh, stored).data, type=References)
+        return msgspec.msgpack.decode(share_long(self._mesh, stored, turn).data, type=References)
 
     @contextmanager
     def frames(self) -> Iterator[FrameSource]:

@@ -15,7 +15,7 @@ from nearhit.cluster.jobs import Invitation
 from nearhit.errors import NearhitError
 from nearhit.libc import limit_heaps, trim_heaps
 from nearhit.parallel import parallel_map
-from nearhit.recon.job.early_frames import Measure, Measured, Offer, Reply
+from nearhit.recon.job.early_frames import Fetch, Measure, Measured, Offer, Reply
 from nearhit.recon.job.held_frames import HeldFrames, room_for_frames
 from nearhit.recon.job.packing import unpack
 from nearhit.recon.job.scan_stamp import ScanStamp
@@ -81,7 +81,7 @@ class EarlyReading:
             if scan:
                 self._measure(link, scan)
             else:
-                self._keep(link)
+                self._keep(link, secret)
 
     def _measure(self, link: Connection, scan: Scan) -> None:
         def answer(sweep: Sweep, piece: Piece) -> None:
@@ -92,10 +92,17 @@ class EarlyReading:
         while sweep := sweep_for((request := link.receive(Measure)[0]).order, scan):
             parallel_map(partial(answer, sweep), request.pieces, self._invitation.node.cores)
 
-    def _keep(self, link: Connection) -> None:
-        while True:
-            first, _ = link.receive(int)
-            self.frames.add_early(first, unpack(link.receive_bytes())[0])
+    def _keep(self, command: Connection, secret: bytes) -> None:
+        """The frames stay for as long as the command does."""
+        fetch, room = command.receive(Fetch)[0], room_for_frames(self._invitation.node)
+        with suppress(WireError), Connection.open(fetch.sender, secret) as link:
+            self.frames.fed_by(link.close)
+            link.settimeout(_LONGEST_WAIT)
+            link.send((fetch.start, fetch.stop, room))
+            while True:
+                first, _ = link.receive(int)
+                self.frames.add_early(first, unpack(link.receive_bytes())[0])
+        command.receive(None)
 
 
 def _own_copy(offer: Offer, stack: ExitStack) -> Scan | None:

@@ -68,12 +68,13 @@ class Examination:
         self._examiners = range(min(mesh.size, _MOST_EXAMINERS))
         self._rounds, self._copies = count(), count()
 
-    def run(self, inputs: Inputs, on_copied: Callable[[], object] = bool) -> PreparedJob:
+    def run(self, inputs: Inputs, on_tagged: Callable[[], object] = bool) -> PreparedJob:
         """Collective. The job as it is to be solved.
 
-        Once it has called `on_copied`, on every node or on none, other threads may use the team.
+        Once it has called `on_tagged`, on every node or on none, it sends only tagged messages, so
+        that other threads may use the team.
         """
-        self._on_copied = on_copied
+        self._on_tagged = on_tagged
         asked, mesh, g = self._asked, self._mesh, self._asked.problem.geometry
         if asked.settled:
             return PreparedJob.of(asked, asked.settled)
@@ -152,11 +153,11 @@ class Examination:
     def _examine(
         self, spec: JobSpec, sampling: Sampling, inputs: Inputs, chain: Chain
     ) -> Settled | None:
+        self._on_tagged()
         views = sampling.views
         copy = self._collect(
             views, self._shrink(views, sampling.factor, inputs, chain), self._examiners
         )
-        self._on_copied()
         if self._mesh.rank not in self._examiners:
             return None
         with ThreadPoolExecutor(self._threads, "examine") as pool:
