@@ -36,7 +36,6 @@ def add_arguments(parser):
     )
     group.add_argument("--slow-nodes", type=int, default=0, help="with half of the cores")
     group.add_argument("--busy-nodes", type=int, default=0, help="at half speed")
-    group.add_argument("--slow-link-mbit", type=float, help="the slow links' rate instead")
     group.add_argument("--loss-percent", type=float, default=0, help="of the last link's packets")
     group.add_argument(
         "--lose-at", type=float, help="also time runs that lose a machine at this share of the run"
@@ -114,8 +113,6 @@ class Machines(Network):
     def rate(self, machine):
         """Of its link, in Mbit/s."""
         slow = machine >= self._count - self._arguments.slow_links
-        if slow and self._arguments.slow_link_mbit:
-            return round(self._arguments.slow_link_mbit)
         return round(self._arguments.gbit * 1000 / (4 if slow else 1))
 
     def shape(self):
