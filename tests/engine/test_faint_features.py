@@ -151,6 +151,12 @@ def test_no_dense_wall_of_under_a_percent_passes_for_the_high_density(axis):
         assert high_density(backend, Alone(), geometry) == 1
 
 
+def test_the_rounding_of_a_long_solve_does_not_add_up():
+    """With steps that shrank only with the root of the iteration, the local change was 19."""
+    case = Case("beads", dose=1e3, bright=0, iterations=400, seed=3, angles=96, slices=24)
+    assert Trial(case).in_recon(streamed=True)[0].local < 10e-6
+
+
 def test_a_plain_crop_of_a_sample_with_dense_grains_keeps_the_limit_by_itself():
     trial = Trial(Case("matrix", 256, 7, dose=1e3, tv=3, plate=1.25, **THIN | {"slices": 16}))
     volume = trial.output(on_team(trial, "streamed").volumes[0])

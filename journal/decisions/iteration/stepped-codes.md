@@ -73,6 +73,12 @@ With the percentile, which is measured after 2, 8 and 32 iterations, nine scans 
 On 40 fresh scans of eight kinds without hits, features were put at the worst spots of a first run. They changed by at most 2.1%, and the local change was 3.5 (at most 11).
 That is more error than before on chips, whose 6-norm went from 0.3 to 0.75, and about as much on bead plates and foams. Steps 1.4 times as large would save 0.3 bit, but fail a test of a bead plate.
 
+Beyond 80 iterations the step first fell with the root of the iteration. An independent tester, a model, then found a feature 14% off after 400, at a local change of 36.
+On a small plate, the powers 0.5, 1, 1.5 and 2 gave local changes of 19, 11, 5 and 4, at 2.52, 2.52, 2.58 and 2.72 bits. Finer inputs or finer early steps did nothing. With the square, the tester's scan has 7.
+
+On fresh seeds, 88 bead plates and cubes had local changes of at most 13, and contrasts within 1.9%. Resumed twice, they had 25 and 2.4%.
+That was before a fresh start kept its dues. The 48 scans of six faint families were within 4.6%.
+
 On a disk the same allowance took the scaled codes of four scans from 9.9 to 7.1 bits.
 
 ## The coder
@@ -107,7 +113,14 @@ A chip of 2048²×512 on 16 Zen 4 machines, in one run of the first version, sen
 Its codes had room for 16 bits in most iterations. With trends they now have 8 from about the seventeenth, which changed no figure of accuracy.
 
 Scaled codes cost 3.5 bits more in each direction, which on those machines is about the processor time that they save, and more of the links' time.
-So they are used where a link has 300 MB/s for each core, nearly three times as much, and within one machine. That limit is counted, and was not raced on real links.
+On four imitation machines of one core, in single runs of a 384²×96 chip on a very busy host, the iterations took these seconds. Only the first column is outside the noise.
+
+| Links, MB/s for each core | 50 | 112 | 300 | 1,250 |
+|---|---|---|---|---|
+| Stepped, 1.9 GB | 18.3 | 13.2 | 18.1 | 12.8 |
+| Scaled, 3.4 GB | 22.7 | 15.0 | 15.0 | 19.8 |
+
+Scaled codes are used where a link has 300 MB/s for each core, nearly three times as much, and within one machine. That limit rests on the count and on the processor times above.
 
 ## Bands, the rival
 

@@ -9,7 +9,6 @@ Errors are norms over one location, in the units of its input: the operator's no
 constants were measured.
 """
 
-import math
 from dataclasses import dataclass
 from typing import NamedTuple
 
@@ -21,6 +20,8 @@ _BLIND = 0.5  # a factor on those
 _USUAL_LENGTH = 80  # iterations; a shorter solve counts as the end of one so long
 _SCHEDULE = (0, 10, 25, 50, 72), (1.8, 2.3, 2.0, 0.3, -1.2)
 """Its iterations, and the octaves by which their errors may be larger. Early ones fade."""
+_IN_LONGER_SOLVES = 2
+"""The power of the iteration by which they shrink after those, as momentum carries them further."""
 _WHITE_GAIN = 0.22  # that which an input's rounding meets
 _OWN_SHARE = 0.12  # of an input's difference: the most that its rounding may lose
 _WEAKEST_DAMPING = 0.01
@@ -38,7 +39,7 @@ class Moment(NamedTuple):
         """A factor on its errors."""
         place = max(self.iteration, _USUAL_LENGTH - 1 - self.left)
         beyond = max((place + 1) / _USUAL_LENGTH, 1)
-        return float(2 ** np.interp(place, *_SCHEDULE)) / math.sqrt(beyond)
+        return float(2 ** np.interp(place, *_SCHEDULE)) / beyond**_IN_LONGER_SOLVES
 
 
 @dataclass
