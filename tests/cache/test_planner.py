@@ -7,7 +7,7 @@ import numpy as np
 import pytest
 
 from nearhit.cache.local.codes import WHOLE, Damaged
-from nearhit.cache.turns.allowance import Allowance
+from nearhit.cache.turns.allowance import Allowance, Moment
 from nearhit.cache.turns.gate import FIRST_LEAD, Gate
 from nearhit.cache.turns.ledger import KeyLedger
 from nearhit.cache.turns.planner import Planner
@@ -174,3 +174,11 @@ def test_a_finer_detail_leaves_only_the_softest_planes_to_rest_and_then_none(ear
     counts = [int(each.sum()) for each in resting]
     assert counts[0] > counts[1] > counts[2] == counts[3] == 0
     assert resting[1][-counts[1] :].all()
+
+
+def test_rounding_in_a_long_solve_adds_up_to_little_more_than_in_a_usual_one():
+    def total(length):
+        moments = (Moment(done, length - 1 - done) for done in range(40, length))
+        return sum(each.leeway**2 for each in moments) ** 0.5
+
+    assert total(80) < total(1000) < 1.15 * total(80)

@@ -39,4 +39,8 @@ At weights of up to 1, the worst change among about 100 scans with features of o
 
 **A low weighting does the same.** An independent tester, a model, solved a plain disc of 256²×48 at a weighting of 0 over sockets. After 160 iterations 11 of 40 features of 300 millionths were over 10% off, and the worst 21%.
 Frames changed in their last bit moved the exact solve's by 13%, so no finer rounding could help. So did a TV weight of 0 (13%, and 26% from the last bit), and the default weight in a scan whose noise was 0.6 of its peak (19% after 200 iterations, and 12%).
-All three are now solved exactly: a weighting under the default, a weight under 0.1, and a weight times noise over peak above 0.2.
+All three are now solved exactly: a weighting under the default, a weight under 0.1, and a weight times noise over peak above 0.1.
+A first limit of 0.2 was too high: at 0.18, 200 iterations gave 13%.
+
+**Long solves.** In 400 iterations of a scan with 1,000 photons, rounding changed 8 of 40 features by up to 14%, where the last bit gave 2%. Its errors add up.
+The step now falls with the square of the iteration beyond 80, in place of its root. A power of 1.5 already took the estimate for the worst spot from 17% to 5%.

@@ -25,7 +25,7 @@ _LEAST_EVENNESS = 0.25
 """As a share of the detail. Beside dense markers, even a last bit moves the lighter parts."""
 _USUAL_ITERATIONS = 80  # a shorter solve does increments no harm
 _WEAKEST_TV = 0.1
-_STRONGEST_TV = 0.2
+_STRONGEST_TV = 0.1
 """Its weight times noise over peak. The default weight is that strong in a very noisy scan."""
 
 

@@ -36,10 +36,10 @@ def says_so(run):
 
 
 @pytest.mark.parametrize(
-    ("size", "bright"), [(32, 0), (256, 0), (320, 10_000)], ids=["tiny", "small", "markers"]
+    ("size", "bright"), [(32, 0), (256, 0), (320, 1000)], ids=["tiny", "small", "markers"]
 )
 def test_a_job_that_cannot_gain_is_solved_exactly_unless_the_cache_is_on(size, bright, tmp_path):
-    write(tmp_path, size, bright=bright)
+    write(tmp_path, size, bright=bright, **{"dose": 1e6} if bright else {})
     run, exact = solve(tmp_path, slices=32), solve(tmp_path, "exact.h5", slices=32, cache="off")
     assert says_so(run) and not (run.cache or run.lookups or says_so(exact))
     assert np.array_equal(read(run.volumes[0]), read(exact.volumes[0]))
@@ -106,7 +106,7 @@ def test_such_a_volume_is_labelled_as_exact(name, tmp_path):
 
 @pytest.mark.parametrize(
     ("scan", "memory"),
-    [({}, None), ({"dose": 100}, None), ({"bright": 10_000}, "1G")],
+    [({}, None), ({"dose": 100}, None), ({"bright": 1000, "dose": 1e6}, "1G")],
     ids=["usual", "noisy", "markers over sockets"],
 )
 def test_other_jobs_keep_the_cache(scan, memory, tmp_path, monkeypatch):
