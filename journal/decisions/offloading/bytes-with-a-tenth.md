@@ -1,5 +1,5 @@
 ---
-summary: With a tenth of the state in memory an iteration moves 64 bytes a voxel exactly and 56 to 89 cached, so the disk is the limit and half of 0.5.0's time is out of reach
+summary: With a tenth of the state in memory an iteration moves 64 bytes a voxel exactly and 56 to 89 cached, so half of 0.5.0's time is out of reach
 status: stands
 release: 0.6.0
 ---
@@ -23,7 +23,8 @@ A chip of 768²×192 on one node of three Xeon cores, under `--memory 420M`, whe
 The cached columns are from before the owed results grew to three bytes, which made the first iterations 89. They also had more hits than today's gate allows. Version 0.5.0 moved 61 and 86 in turn near iteration 20.
 
 The disk was shared with other work, so no time can be compared. In the exact job it was busy for 33 of 38 s, by the whole machine's count, and gave that job 2.3 GB/s while the cores were half idle.
-So there the pipeline is not the limit, and time follows the bytes: **about 0.9 of 0.5.0's, not a half.** The cached job used only one core's time, and moved 1.1 GB/s. We did not find out how much of that was the shared disk.
+So there the pipeline is not the limit, and time follows the bytes: **about 0.9 of 0.5.0's, not a half.** The cached job used only one core's time, and moved 1.1 GB/s. So it misses the 85%.
+With its files in tmpfs, a cached 512²×128 job still used only 1.2 to 1.5 of three cores, on an overloaded machine, and two fifths of its time went to making misses. Sharing that stage among the pool's threads gained 1 to 12% in two pairs of runs, which is within the noise, and was left out. The cause is not known.
 
 ## What the budget can still do
 
