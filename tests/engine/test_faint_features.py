@@ -151,8 +151,9 @@ def test_no_dense_wall_of_under_a_percent_passes_for_the_high_density(axis):
         assert high_density(backend, Alone(), geometry) == 1
 
 
-def test_the_rounding_of_a_long_solve_does_not_add_up():
+def test_the_rounding_of_a_long_solve_does_not_add_up(monkeypatch):
     """With steps that shrank only with the root of the iteration, the local change was 19."""
+    monkeypatch.setattr("nearhit.engine.error_limits._LEAST_SHARE_TO_REST", 2.0)  # no hits
     case = Case("beads", dose=1e3, bright=0, iterations=400, seed=3, angles=96, slices=24)
     assert Trial(case).in_recon(streamed=True)[0].local < 10e-6
 
