@@ -71,7 +71,11 @@ We had guessed that thin slabs pass more of an input's error, since their operat
 With the percentile, which is measured after 2, 8 and 32 iterations, nine scans had 6-norms of 0.7 to 1.3, local changes of 3 to 8 and worst spots under 3%, at 3.3 bits.
 
 On 40 fresh scans of eight kinds without hits, features were put at the worst spots of a first run. They changed by at most 2.1%, and the local change was 3.5 (at most 11).
-That is more error than before on chips, whose 6-norm went from 0.3 to 0.75, and about as much on bead plates and foams. Steps 1.4 times as large would save 0.3 bit, but fail a test of a bead plate.
+That is more error than before on chips, whose 6-norm went from 0.3 to 0.75, and about as much on bead plates and foams.
+
+**We then made the steps finer,** by 0.6 from iteration 50 on and by 0.8 up to 25. A wide sample with a light half has features of about 100 millionths.
+Over 24 runs with steps a few percent apart, they had changed by 1 to 12%. Over 16 with the finer steps they changed by at most 4.9%. A chip of 192 pixels went from 3.37 to 3.67 bits, and its 6-norm from 0.69 to 0.45.
+A limit of 1.2% of the solver's own step, for 11%, did not help that sample. All other figures of this entry are of the coarser steps.
 
 Beyond 80 iterations the step first fell with the root of the iteration. An independent tester, a model, then found a feature 14% off after 400, at a local change of 36.
 On a small plate, the powers 0.5, 1, 1.5 and 2 gave local changes of 19, 11, 5 and 4, at 2.52, 2.52, 2.58 and 2.72 bits. Finer inputs or finer early steps did nothing. With the square, the tester's scan has 7.

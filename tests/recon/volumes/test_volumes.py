@@ -109,7 +109,7 @@ def test_an_existing_volume_is_kept_unless_asked(scan, tmp_path):
 
 def test_sockets_within_one_machine_carry_the_cheaper_and_longer_codes(tmp_path, monkeypatch):
     simulate(scan := tmp_path / "scan.h5", size=128, slices=32)
-    options = {"slices": 32, "nodes": 2, "iterations": 30, "memory": "200M", "cache": "on"}
+    options = {"slices": 32, "nodes": 2, "memory": "200M", "cache": "on"}
     volume, fast = solve(scan, tmp_path / "fast.h5", **options)
     monkeypatch.setenv(SOCKETS_ONLY_VARIABLE, "1")
     other, slow = solve(scan, tmp_path / "slow.h5", **options)
