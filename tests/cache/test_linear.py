@@ -262,6 +262,25 @@ def test_it_gains_or_steps_aside(useful, cost, told, monkeypatch):
     assert useful or "fresh direction" in stats["stepped_aside"]
 
 
+def test_hits_are_found_after_a_start_that_had_no_hope(monkeypatch):
+    """Each look at the clock takes 0.1 ms, and the function 10 ms."""
+    ticks, random = count(), np.random.default_rng(3)
+
+    def timed(x, _):
+        for _ in range(100):
+            next(ticks)
+        return weak(x)
+
+    monkeypatch.setattr(time, "monotonic", lambda: next(ticks) * 1e-4)
+    with connect(cost_rule=True, iterations=ITERATIONS) as cache:
+        many = cache.linear(timed, **DECLARED).many
+        for _ in range(20):
+            many(random.standard_normal((32, SIZE), np.float32))
+        assert cache.stats()["lookups"] < 0.25 * 20 * 32
+        along_a_line(lambda x: many([x] * 32), 60)
+        assert share_of_hits(cache) > 0.3
+
+
 @pytest.mark.parametrize(
     ("told", "seconds", "said"),
     [

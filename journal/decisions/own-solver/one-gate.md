@@ -40,5 +40,7 @@ So the correction of `policy/energy.py` was deleted and put back, at half its si
 
 ## What it costs
 
+Of 1,040 falsely declared solves, one FISTA with restarts ended 1.7% off without an error. On 100 more such solves, the worst was 0.7% off, under the old gates too. That known issue stays.
+
 A FISTA under a bound gets fewer near hits: 1 to 2.5% in place of over 3% on discs in air, and none with noise or under a step that differs by pixel.
 With the cost rule, an operator with one location whose store takes 15% of a call can miss its hits altogether.

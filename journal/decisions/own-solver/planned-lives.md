@@ -60,6 +60,41 @@ At first a bend of 60% also ended a life. But a life that is cut short leaves it
 The tail is not gone. In about one FISTA of 300, a single value that rests on a bound, beside a slice a hundred times as dense, moves by 14 to 24% of the detail.
 A feature of that contrast lifts it off the bound, and then moved by 2%.
 
+On 1,600 later solves, features at the worst spots changed by at most 4.7%.
+
+## What it gains
+
+The study's solver at 240²×60, on three ranks and three cores of a busy Xeon, with planes of 8 to 9 ms. Each is one run in turn with no cache. *Steadied* speeds are in units of each solve's own mean transform.
+
+| Solver | Detail | Hits | Raw speed | Steadied | Worst voxel | Its cubes of 0.003 |
+|---|---|---|---|---|---|---|
+| FISTA | 0.3 | 57% | 1.73 | 1.64 | 1.9e-3 | 1.2% |
+| | 0.1 | 47% | 1.68 | 1.47 | 2.3e-3 | 0.8% |
+| | 0.03 | 1% | 1.00 | 0.96 | 3e-5 | 0.1% |
+| | 0.001 | 0 | 0.92 | 1.00 | 0 | 0 |
+| Through a split operator | 0.3 | 57% | 1.23 | 1.45 | 1.8e-3 | 1.3% |
+| A fifth of the planes moving | 0.3 | 40% + 16% remote | 1.53 | 1.57 | 2.5e-3 | 2.5% |
+| The same over sockets | 0.3 | 41% + 7% | 1.24 | 1.31 | 2.6e-3 | 2.2% |
+| ADMM with gradient steps | 0.1 | 60% | 1.76 | 1.66 | 1.3e-4 | 0.2% |
+| | 0.03 | 48% | 1.45 | 1.33 | 1e-4 | 0.3% |
+| | 0.01 | 28% | 1.13 | 1.03 | 1e-4 | 0.3% |
+| A fifth moving | 0.1 | 43% + 20% | 1.36 | 1.79 | 1.6e-4 | 1.2% |
+| ADMM with conjugate gradients | 0.1 | 0 | 1.11 | 0.96 | 0 | 0 |
+
+So on this chip the limits have ten to a hundred times more room than they need. That is the price of the sweep's worst cases, where all planes' errors meet beside a bound.
+Measuring how far they really meet, across a call's locations, might win some of it back.
+
+| Microseconds of CPU | 64 KB | 512 KB | 4 MB |
+|---|---|---|---|
+| Key and checksum | 17 | 126 | 1,014 |
+| A hit | 90 | 230 | 1,280 |
+| A life's last hit, which stores its input | 150 | 410 | 2,500 |
+| A miss, beyond its function | 380 | 1,000 | 6,100 |
+
+A life of four at 4 MB thus costs 11 ms, and saves three calls. Results of 2 ms can't gain, and 4 ms breaks even.
+
+Clipping stalls out of the cache's own time let trials of large chunks go on under load. But the function's stalls still counted as work, so 64 clients on three cores spent a third more CPU time for next to no hits. Now only a location's schedule ignores them.
+
 ## False declarations
 
 The first estimate fitted the inputs' third difference to the results' last two changes, in every call. On a smooth path those two are nearly equal, and it overstated the step in 177 of 340 true FISTAs.

@@ -319,8 +319,8 @@ class Calls:
             for call, place, seconds in zip(calls, places, spent, strict=True):
                 seen = call.seen
                 is_hit = call.source is not None
-                is_hopeless = not is_hit and self._is_hopeless(place, now, seen, scale)
-                self._places.count(place, now, seconds + leaving, is_hit, is_hopeless)
+                has_hope = is_hit or self._has_hope(place, now, seen, scale)
+                self._places.count(place, now, seconds + leaving, is_hit, has_hope)
                 if not is_hit and place.course.life > 1:
                     place.hindrance = None
                 elif not is_hit:
@@ -343,15 +343,14 @@ class Calls:
             self._entries.counts.bypassed += 1
             self._places.count_bypassed(seconds)
 
-    def _is_hopeless(self, place: Place, now: int, seen: Seen, scale: float) -> bool:
-        """Whether the location is far from any hit, as far as its last calls show."""
+    def _has_hope(self, place: Place, now: int, seen: Seen, scale: float) -> bool | None:
+        """Whether the location may soon hit, if its last calls show that."""
         course, lives = place.course, self._lives
-        if now < self._first + _OPENING:
-            return seen.norm < seen.step < math.inf or lives.is_stiff(course)
-        is_known = math.isfinite(seen.step + course.peak)
-        return is_known and (
-            lives.is_stiff(course) or lives.load(course, now, seen, scale, 2) > _FAR
-        )
+        if not math.isfinite(seen.step + course.peak):
+            return None
+        if lives.is_stiff(course) or seen.step > seen.norm or math.inf > seen.bend > seen.step:
+            return False
+        return now < self._first + _OPENING or lives.load(course, now, seen, scale, 2) <= _FAR
 
     def _summed(self, rows: list[list[float]]) -> list[list[float]]:
         return self._total(np.array(rows, float)).tolist() if self._total else rows

@@ -18,7 +18,8 @@ _GRACE = 0.02  # seconds: a loss too small to step aside for
 _LOSS_SHARE = 0.015  # of the compute time, that trials may lose
 _FIRST_COST = 1e-4  # seconds for a call on trial, until they are measured
 _FIRST_RATE = 1e9  # and its bytes a second
-_LEAST_WORTH = 0.5  # of what a miss adds: a quicker function gains nothing even from long lives
+_SHORTEST_REST = 4  # calls
+_STALL = 3.0  # times the usual cost of a miss: a call that takes longer has lost its core
 _ADAPTING = 0.1
 _NEVER = 1 << 30  # calls
 
@@ -71,6 +72,9 @@ class Places:
         self._turns = 0
         self._followed = self._bypassed = 0  # in this call of the solver's
         self._is_aside = False
+        self._is_hopeless = False  # whether the last trials have all been far from a hit
+        self._hopes: list[bool | None] = []
+        self._resume = self._calls = 0  # of the solver: before which nothing is tried, and so far
 
     def at(self, name: Hashable) -> Place | None:
         """None if the location is new, and the client's memory has no room for it.
@@ -97,10 +101,12 @@ class Places:
         schedule, balance = place.schedule, self._budget.balance
         if not self._context.cost_rule or schedule.paying or now < place.course.due:
             follows = True
-        elif now < schedule.resume:
+        elif now < max(schedule.resume, self._resume):
             follows = False
-        elif place.followed == now - 1 or may_have_moved:
+        elif place.followed == now - 1 or (may_have_moved and not self._is_hopeless):
             follows = balance > -self._budget.advance / 2
+        elif self._is_hopeless and (now > self._resume or not self._is_scout(place, now)):
+            follows = False
         else:  # a first call shows what the function takes, and may also make its plans
             cost = TRIAL * self._slowness * _expected_cost(place)
             follows = not self._is_cheap(place) and balance > self._promised
@@ -112,18 +118,33 @@ class Places:
     def count_bypassed(self, seconds: float) -> None:
         self._budget.record(seconds)
 
-    def count(self, place: Place, now: int, spent: float, is_hit: bool, is_hopeless: bool) -> None:
-        """Count a call that was followed, for which the cache has `spent` seconds."""
-        saved = place.seconds * is_hit
+    def count(
+        self, place: Place, now: int, spent: float, is_hit: bool, has_hope: bool | None
+    ) -> None:
+        """Count a call that was followed, for which the cache has `spent` seconds.
+
+        `has_hope` says whether hits may soon come there, if that is known.
+        """
+        self._hopes.append(has_hope)
+        saved, usual = place.seconds * is_hit, self._slowness * _expected_cost(place)
         self._budget.record(place.seconds, spent, saved)
-        place.schedule.record(now, place.seconds, saved - spent, is_hopeless)
+        spent = min(spent, _STALL * usual)  # the budget counts stalls, as it does the function's
+        place.schedule.record(now, place.seconds, saved - spent, has_hope is False)
         if not is_hit:
-            slowness = min(spent / _expected_cost(place), 2 * self._slowness)
-            self._slowness += _ADAPTING * (slowness - self._slowness)
+            self._slowness *= 1 + _ADAPTING * (spent / usual - 1)
 
     def end_call(self, now: int) -> list[Place]:
         """After the solver's call `now`. Forgets and returns the locations that have left."""
         self._budget.next_round()
+        hopes, self._hopes, self._calls = self._hopes, [], self._calls + 1
+        self._is_hopeless &= not any(hopes)
+        is_idle = self._is_hopeless and not hopes and now >= self._resume
+        tried = len(hopes) if self._is_hopeless else len(self.known)
+        if is_idle or (not any(hopes) and 3 * hopes.count(False) > tried):
+            self._is_hopeless = True
+            # Clients in lockstep then wait for one another's trials only once.
+            rest = max(1 << self._calls.bit_length() >> 2, _SHORTEST_REST)
+            self._resume = (now // rest + 1) * rest
         self._is_aside = self._bypassed > self._followed
         self._promised, self._followed, self._bypassed = 0.0, 0, 0
         left = [name for name, place in self.known.items() if place.called < now - LONGEST]
@@ -160,8 +181,13 @@ class Places:
             report["stepped_aside"] = "at most locations " + reason.format(figure)
         return report
 
+    def _is_scout(self, place: Place, now: int) -> bool:
+        """Whether it is among the few that are tried in this call, while none has had any hope."""
+        return (place.course.turn + now // _SHORTEST_REST) % min(len(self.known) // 4 + 1, 7) == 0
+
     def _is_cheap(self, place: Place) -> bool:
-        return place.seconds <= _LEAST_WORTH * self._slowness * _expected_cost(place)
+        """A function that takes less than a miss adds gains nothing, even from long lives."""
+        return place.seconds <= self._slowness * _expected_cost(place)
 
 
 def _expected_cost(place: Place) -> float:
