@@ -75,7 +75,8 @@ That is more error than before on chips, whose 6-norm went from 0.3 to 0.75, and
 
 **We then made the steps finer,** by 0.6 from iteration 50 on and by 0.8 up to 25. A wide sample with a light half has features of about 100 millionths.
 Over 24 runs with steps a few percent apart, they had changed by 1 to 12%. Over 16 with the finer steps they changed by at most 4.9%. A chip of 192 pixels went from 3.37 to 3.67 bits, and its 6-norm from 0.69 to 0.45.
-A limit of 1.2% of the solver's own step, for 11%, did not help that sample. All other figures of this entry are of the coarser steps.
+A limit of 1.2% of the solver's own step, for 11%, did not help that sample. On 84 more plates and cubes, resumed or not, contrasts were then within 2.0%.
+Through the command, with the set-up, the ordinary families of 256 pixels sent 14 to 16% of the exact solve's bytes, and grains 20%. All other figures of this entry are of the coarser steps.
 
 Beyond 80 iterations the step first fell with the root of the iteration. An independent tester, a model, then found a feature 14% off after 400, at a local change of 36.
 On a small plate, the powers 0.5, 1, 1.5 and 2 gave local changes of 19, 11, 5 and 4, at 2.52, 2.52, 2.58 and 2.72 bits. Finer inputs or finer early steps did nothing. With the square, the tester's scan has 7.
