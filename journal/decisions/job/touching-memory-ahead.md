@@ -84,4 +84,7 @@ All frames had come after 16 s, and the reserve was full after 10. Three things 
 - **The kernels began 3.4 s after the team,** once the small copy was collected. That step's messages now carry tags, so the kernels begin at once. The examination's rounds were hidden in them.
 - **The reserve ran out** before the spectra had their memory, and the nodes spent 2 s on first touches again. It is now 56 bytes a voxel in place of 40.
 
+In the imitation, on a busy host and in turn, the three together cut the screening from 2.8, 3.0 and 7.2 s to 2.4 in all three runs. The examination, the kernels and the reading
+took 6.1, 6.9 and 10.0 s before and 5.4, 6.3 and 7.3 after, with the backprojection, which is within that host's noise.
+
 What is left is the four trips between all machines: two for the kernels, the spectra and the backprojected planes. They ran at 130 to 170 MB/s a node, with a third of the cores idle.
