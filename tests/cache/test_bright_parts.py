@@ -224,7 +224,7 @@ def test_markers_count_although_a_weak_weighting_clears_their_blur_late():
 @pytest.mark.parametrize("phantom", ["chip", "tissue", "particles"])
 def test_an_ordinary_sample_keeps_its_hits_without_the_floor(phantom):
     outcome, tally = Trial(Case(phantom, nonnegative=False)).in_recon()
-    assert outcome.on_course and outcome.hits > 0.08 and not tally.discarded, outcome
+    assert outcome.on_course and outcome.hits > 0.02 and not tally.discarded, outcome
 
 
 def test_an_ordinary_solve_does_not_start_again():

@@ -84,7 +84,7 @@ def test_a_job_that_a_last_bit_can_move_is_solved_exactly_even_with_the_cache_on
 def test_a_thin_job_keeps_the_cache_only_over_sockets(over_sockets, tmp_path, monkeypatch):
     monkeypatch.setenv(SOCKETS_ONLY_VARIABLE, "1" * over_sockets)
     write(tmp_path, 320)
-    run = solve(tmp_path, slices=8, memory="1G")
+    run = solve(tmp_path, slices=8, memory="1G" if over_sockets else None)
     assert run.cache == over_sockets != says_so(run)
 
 

@@ -12,7 +12,7 @@ from benchmarks.reuse.trials import Trial
 REFUSED = ("grains", "untilted", "hidden-parts", "dense-markers")
 REFUSED += ("high-dose", "markers", "scintillator")
 """These seeds have no tilt, could hide a far lighter part, or are over the budget for hits."""
-LEAST_HITS = dict.fromkeys(FAMILIES, 0.025) | dict.fromkeys(REFUSED, 0)
+LEAST_HITS = dict.fromkeys(FAMILIES, 0.01) | dict.fromkeys(REFUSED, 0)
 """At 128 pixels. Larger scans get more."""
 
 

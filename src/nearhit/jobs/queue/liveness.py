@@ -1,6 +1,9 @@
 """Telling the jobs that are running from those that only have not ended."""
 
 import time
+from contextlib import suppress
+
+import msgspec
 
 from nearhit.cluster import jobs
 from nearhit.cluster.handle import Cluster
@@ -26,7 +29,9 @@ def statuses(cluster: Cluster) -> dict[str, str]:
 
 
 def _has_a_program(cluster: Cluster, job: str) -> bool:
-    progress = JobRecords(cluster.registry, job).progress.peek()
+    progress = None
+    with suppress(msgspec.DecodeError):  # such as another release's
+        progress = JobRecords(cluster.registry, job).progress.peek()
     return bool(progress and progress.state == OWN_PROGRAM and is_attended(cluster, job))
 
 
