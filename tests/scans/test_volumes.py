@@ -17,6 +17,7 @@ from PIL import Image
 
 from nearhit.errors import NearhitError
 from nearhit.scans.volumes import staging, writing
+from nearhit.scans.volumes.formats import slice_file
 from nearhit.scans.volumes.writing import VolumeSpec
 from tests.scans.making import begin, write_rows, write_volume
 
@@ -261,6 +262,19 @@ def test_a_later_epoch_keeps_the_committed_rows_only_of_the_same_solve(spec, sol
     with pytest.raises(NearhitError):
         write_rows(old, 7, 0 * ROWS[7:])
     write_rows(new, 7 * len(kept), ROWS[7 * len(kept) :])
+    writing.finish(new)
+    np.testing.assert_array_equal(read_independently(spec)[0], VOLUME)
+
+
+@pytest.mark.parametrize("harm", [os.remove, lambda file: os.truncate(file, 100)])
+def test_it_keeps_none_of_a_draft_that_has_lost_a_file_or_its_end(spec, harm):
+    staging.prepare(spec, "run")
+    staging.begin(old := staging.Draft(spec, "run", 1), spec, solve="first")
+    write_rows(old, 0, ROWS[:7])
+    harm(old.volume if spec.format == "h5" else slice_file(old.volume, spec.format, 1))
+    staging.begin(new := replace(old, epoch=2), spec, solve="first")
+    assert not new.committed()
+    write_rows(new, 0, ROWS)
     writing.finish(new)
     np.testing.assert_array_equal(read_independently(spec)[0], VOLUME)
 

@@ -1,5 +1,6 @@
 """The end of a job on one worker: write the volume, and on the leader report that it is done."""
 
+import math
 import resource
 from collections.abc import Callable
 from contextlib import suppress
@@ -38,6 +39,9 @@ _INITIAL_DROPPED = (
 _Usage = tuple[int, int, dict[str, str] | None]
 """A worker's peak memory, the bytes that it sent, and the files that it keeps with their doubts."""
 
+_ROUNDED_FROM_BYTES = 256 << 20
+"""So large a volume of a cached job travels rounded. A smaller one would gain under a second."""
+
 
 @dataclass
 class Finishing:
@@ -66,7 +70,8 @@ class Finishing:
             fit_levels(self.backend, prepared.problem, volume) if fits else None
             for volume in self.backend.volumes
         ]
-        if prepared.problem.tolerance is not None:
+        is_large = 4 * math.prod(prepared.spec.volumes[0].shape) >= _ROUNDED_FROM_BYTES
+        if is_large and prepared.problem.tolerance is not None:
             files.step = rounding_step(high_density(self.backend, mesh, self.backend.geometry))
         kind = PartsSink if prepared.spec.out_on_nodes else FileSink
         sink = kind(

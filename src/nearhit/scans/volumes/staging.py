@@ -53,6 +53,8 @@ class Layout(msgspec.Struct, frozen=True):
     offset: int
     solve: str = ""
     """Equal for two epochs of a run only if their voxels are. Empty if that is unknown."""
+    size: int = 0
+    """The bytes of all of the volume's files, which no write changes."""
 
 
 @waits.on(waits.VOLUME)
@@ -244,14 +246,22 @@ def begin(draft: Draft, wanted: VolumeSpec, anew: bool = False, solve: str = "")
 
 
 def _take_over(earlier: Draft, draft: Draft, wanted: VolumeSpec, solve: str) -> None:
-    """Its epoch may be publishing it at this moment, so the volume is looked for afterwards."""
+    """Its epoch may be publishing it at this moment, so the volume is looked for afterwards.
+
+    One whose files were deleted or cut short meanwhile is made anew.
+    """
     with suppress(OSError):
         if (layout := earlier.layout()).solve == solve and layout.spec == _as_stored(wanted):
             earlier.folder.rename(draft.folder)  # fails unless that is empty
-            if not draft.volume.exists():
+            if not draft.volume.exists() or _size_of(draft.volume) != layout.size:
                 _delete(draft.folder)
                 draft.folder.mkdir()
             sync_folder(draft.folder.parent)
+
+
+def _size_of(volume: Path) -> int:
+    files = (Path(folder, name) for folder, _, names in os.walk(volume) for name in names)
+    return sum(file.stat().st_size for file in (files if volume.is_dir() else [volume]))
 
 
 def _as_stored(spec: VolumeSpec) -> VolumeSpec:
@@ -262,7 +272,8 @@ def _create(draft: Draft, wanted: VolumeSpec, solve: str) -> None:
     """Made apart and renamed, since a command that pauses here may wake after another has begun."""
     (made := draft.folder.with_name(f"{draft.epoch}.{os.urandom(4).hex()}")).mkdir()
     offset = create_empty(wanted, made / _VOLUME, draft.run)
-    (made / _LAYOUT).write_bytes(msgspec.json.encode(Layout(wanted, offset, solve)))
+    layout = Layout(wanted, offset, solve, _size_of(made / _VOLUME))
+    (made / _LAYOUT).write_bytes(msgspec.json.encode(layout))
     (made / draft.written.name).mkdir()
     in_threads(_sync, [made, *made.rglob("*")])
     try:
