@@ -7,7 +7,7 @@ from tests.cache.solvers import COARSE
 CHUNKS, SIZE, ITERATIONS = 12, 2048, 80
 SPECTRUM = np.float32(1 / (1 + np.arange(SIZE) / 4))
 TRUTH = np.random.default_rng(0).random((CHUNKS, SIZE), np.float32)
-DECLARED = {"step": 1, "momentum": True, "detail": COARSE}
+DECLARED = {"step": 1, "momentum": False, "detail": COARSE}
 
 
 def normal(x, location):
@@ -18,7 +18,7 @@ def exactly(xs):
     return [normal(x, p) for p, x in enumerate(xs)]
 
 
-def solve(many, tick=lambda: None, momentum=True, truth=TRUTH):
+def solve(many, tick=lambda: None, momentum=False, truth=TRUTH):
     data, x, ahead = np.array(exactly(truth)), 0 * truth, 0 * truth
     for i in range(ITERATIONS):
         last, x = x, ahead - many(ahead) + data

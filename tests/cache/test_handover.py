@@ -25,7 +25,7 @@ def cluster(tmp_path_factory):
 
 @pytest.fixture
 def hits(cluster, monkeypatch, request):
-    """The local and remote hits of a FISTA whose chunks each move with this chance."""
+    """The local and remote hits of an ISTA whose chunks each move with this chance."""
     for module in ("operator_entries", "remote.cluster_side"):
         monkeypatch.setattr(f"nearhit.cache.{module}.DEADLINE", 10.0)
     monkeypatch.setattr("nearhit.cache.remote.transport.peers.Peer.answers_within", lambda *_: True)

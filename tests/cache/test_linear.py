@@ -37,20 +37,19 @@ def weak(x):
     return x / 100
 
 
-def along_a_line(operator, calls=24):
+def along_a_line(operator, calls=48):
     return [operator(START + np.float32(1e-3 * i) * HEADING) for i in range(calls)]
 
 
-@pytest.mark.parametrize("momentum", [False, True])
 @pytest.mark.parametrize("dtype", "fdFD")
-def test_over_half_of_the_calls_hit_and_the_solve_stays_on_course(momentum, dtype):
+def test_over_half_of_the_calls_hit_and_the_solve_stays_on_course(dtype):
     truth = (TRUTH + (1j * TRUTH[::-1] if dtype.isupper() else 0)).astype(dtype)
     with connect() as cache:
-        operator = cache.linear(normal, **DECLARED | {"momentum": momentum})
-        x = solve(operator.many, momentum=momentum, truth=truth)
+        operator = cache.linear(normal, **DECLARED)
+        x = solve(operator.many, truth=truth)
         assert share_of_hits(cache) > 0.5
         assert cache.stats()["store"]["entries"] <= 2 * CHUNKS
-    assert x.dtype == dtype and drift(x, solve(exactly, momentum=momentum, truth=truth)) < 0.002
+    assert x.dtype == dtype and drift(x, solve(exactly, truth=truth)) < 0.002
 
 
 @pytest.mark.parametrize("marks", [False, True])
@@ -70,8 +69,8 @@ def test_chunks_may_come_in_any_number_of_calls(way, marks):
 
 def test_several_steps_may_lie_between_two_marks():
     with connect(iterations=20) as cache:
-        operator, steps = cache.linear(normal, **DECLARED | {"momentum": False}), count(1)
-        solve(operator.many, lambda: next(steps) % 4 or cache.next_iteration(), momentum=False)
+        operator, steps = cache.linear(normal, **DECLARED), count(1)
+        solve(operator.many, lambda: next(steps) % 4 or cache.next_iteration())
         assert share_of_hits(cache) > 0.5
 
 
@@ -80,15 +79,15 @@ def test_neighbours_take_turns_so_that_each_call_has_as_many_misses(locations):
     computed = []
     with connect() as cache:
         operator = cache.linear(lambda x, _: computed.append(i) or weak(x), **DECLARED)
-        for i in range(24):
+        for i in range(28):
             operator.many([START + np.float32(1e-3 * i) * HEADING] * 16, locations)
-    assert np.bincount(computed)[8:].tolist() == [16 // LONGEST] * 16
+    assert np.bincount(computed)[12:].tolist() == [16 // LONGEST] * 16
 
 
 def test_the_errors_of_a_life_cancel():
-    with connect(iterations=range(1000, 1024)) as cache:
-        results = along_a_line(cache.linear(weak, **DECLARED | {"momentum": False}))
-    errors = (np.array(results) - along_a_line(weak))[8:]
+    with connect(iterations=range(1000, 1048)) as cache:
+        results = along_a_line(cache.linear(weak, **DECLARED))
+    errors = (np.array(results) - along_a_line(weak))[12:]
     assert np.linalg.norm(errors.mean(0)) < 0.01 * np.linalg.norm(errors, axis=1).mean()
 
 
@@ -258,7 +257,7 @@ def test_it_gains_or_steps_aside(useful, cost, told, monkeypatch):
         many = cache.linear(taking(0.01, normal), **DECLARED).many
         solve(lambda xs: many(xs if useful else random.standard_normal(xs.shape, np.float32)))
         (stats,) = cache.stats()["operators"].values()
-    assert clock[0] < 0.01 * CHUNKS * ITERATIONS * (0.6 if useful else 1.04)
+    assert clock[0] < 0.01 * CHUNKS * ITERATIONS * (0.65 if useful else 1.04)
     assert useful or "fresh direction" in stats["stepped_aside"]
 
 
@@ -285,6 +284,8 @@ def test_hits_are_found_after_a_start_that_had_no_hope(monkeypatch):
     ("told", "seconds", "said"),
     [
         ({"step": 30}, 1, "the step times"),
+        ({"step": 0.1}, 1, "under a longer step"),
+        ({"momentum": True}, 1, "only exact results"),
         ({"detail": 1e-4}, 1, "times too fast"),
         ({}, 0, "less time"),
     ],
@@ -321,11 +322,13 @@ def test_features_at_the_worst_spots_of_a_light_half_keep_their_contrast(cut, so
     first = solve.outcome()
     solve.aim()
     assert first.on_course and solve.outcome().on_course, first
-    assert first.hits or cut == "spectrum"
+    assert first.hits or cut == "spectrum" or solver == "FISTA"
 
 
 def test_a_coarse_detail_spoils_a_light_slice_that_its_own_detail_keeps():
-    solve = planned.Solve(planned.Setting(details.Setting(ratio=100, prior="positive")))
+    solve = planned.Solve(
+        planned.Setting(details.Setting(ratio=1000, solver="ISTA", prior="positive"))
+    )
     coarse = solve.outcome(COARSE)
     assert COARSE * coarse.contrast > 0.1 * solve.detail and coarse.drift < 0.01
     assert solve.outcome().on_course
@@ -333,7 +336,6 @@ def test_a_coarse_detail_spoils_a_light_slice_that_its_own_detail_keeps():
 
 @pytest.mark.parametrize("seed", [227, 1140, 1193, 1518, 1566])  # the worst under higher limits
 def test_a_dense_slice_beside_a_bound_keeps_the_detail(seed):
-    """In the first, a value that rests on the bound moves by 14% of it. No feature there does."""
     assert (outcome := planned.measure(planned.Setting.drawn(seed), aim=seed == 227)).on_course, (
         outcome
     )
@@ -343,16 +345,23 @@ def test_a_dense_slice_beside_a_bound_keeps_the_detail(seed):
 def test_a_false_declaration_ends_on_course_or_in_an_error(lie):
     outcomes = [planned.measure(planned.Setting.drawn(seed, lie)) for seed in range(12)]
     assert all(each.on_course or each.refused for each in outcomes), outcomes
-    assert any(each.hits for each in outcomes)
 
 
 @pytest.mark.parametrize(
-    ("lie", "said"), [({"step": 0.02}, "steps by about"), ({"momentum": False}, "has momentum")]
+    ("told", "momentum"), [({"step": 0.02}, False), ({}, True), ({"momentum": True}, True)]
 )
-def test_the_error_names_what_was_false_and_comes_once(lie, said):
-    cache = connect()
+def test_momentum_or_a_longer_step_gets_exact_results_and_no_error(told, momentum):
+    with connect() as cache:
+        x = solve(cache.linear(normal, **DECLARED | told).many, momentum=momentum)
+    np.testing.assert_array_equal(x, solve(exactly, momentum=momentum))
+
+
+def test_a_step_that_grows_after_the_opening_ends_in_one_error():
+    cache, x, data = connect(), 0 * TRUTH, np.array(exactly(TRUTH))
     for detail in 0.03, 0.3, 3:
-        solve(cache.linear(normal, **DECLARED | {"detail": detail} | lie).many)
-    with pytest.raises(nearhit.NearhitError, match=said):
+        many, x = cache.linear(normal, **DECLARED | {"detail": detail, "step": 0.02}).many, 0 * x
+        for i in range(ITERATIONS):
+            x = x - (0.02 if i < 12 else 1) * (many(x) - data)
+    with pytest.raises(nearhit.NearhitError, match="steps by about"):
         cache.close()
     cache.close()

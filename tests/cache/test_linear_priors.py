@@ -1,10 +1,11 @@
-"""`linear` in a FISTA whose prior is solved by inner steps."""
+"""`linear` in solvers whose momentum or prior once sent it off course, or into an error."""
 
 import numpy as np
 import pytest
 from scipy import ndimage
 
 import nearhit
+from tests.cache.coupled_planes import CASES, outcome
 
 SIDE, SLICES = 12, 4
 
@@ -35,7 +36,7 @@ def fista(normal, data, x, weight, iterations, inner):
     return x
 
 
-def drift(gain, detail, weight, inner, iterations=80):
+def drift(gain, detail, weight, inner, iterations=80, momentum=True):
     truth = np.full((SLICES, SIDE, SIDE), 0.3)
     truth[ndimage.gaussian_filter(np.random.default_rng(5).normal(size=truth.shape), 2) > 0.1] = 1
 
@@ -49,23 +50,25 @@ def drift(gain, detail, weight, inner, iterations=80):
     with nearhit.connect(
         None, job="priors", geometry={}, tolerance=0.1, iterations=iterations, cost_rule=False
     ) as cache:
-        normal = cache.linear(blur, step=1, momentum=True, detail=detail, spread=1)
+        normal = cache.linear(blur, step=1, momentum=momentum, detail=detail, spread=1)
         answer = fista(lambda xs: np.stack(normal.many(list(xs))), *given)
     wanted = fista(exact, *given)
     return np.linalg.norm(answer - wanted) / np.linalg.norm(wanted)
 
 
-def test_a_prox_that_has_settled_stays_on_course():
-    assert 0 < drift(gain=0.1, detail=0.3, weight=0.006, inner=50) < 0.01
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the prox amplifies a hit's error")
-def test_a_prox_of_few_steps_stays_on_course():
-    assert drift(gain=0.1, detail=1.0, weight=0.02, inner=3, iterations=150) < 0.01
-
-
-@pytest.mark.xfail(
-    strict=True, raises=nearhit.NearhitError, reason="the prior's reaction passes for the step's"
+@pytest.mark.parametrize("momentum", [True, False])
+@pytest.mark.parametrize(
+    ("gain", "detail", "weight", "inner"),
+    [(0.1, 0.3, 0.006, 50), (0.1, 1, 0.02, 3), (0.03, 1, 0.05, 3)],
 )
-def test_a_true_declaration_is_not_refused():
-    drift(gain=0.03, detail=1.0, weight=0.05, inner=3)
+def test_a_fista_gets_its_exact_answer_however_it_is_declared(
+    gain, detail, weight, inner, momentum
+):
+    assert drift(gain, detail, weight, inner, 150, momentum) == 0
+
+
+@pytest.mark.parametrize("case", CASES, ids=lambda case: f"{case.solver} {case.prior} {case.seed}")
+def test_a_solve_on_coupled_planes_ends_on_course_without_an_error(case):
+    drift, change, hits = outcome(case)
+    assert drift < 0.01 and change < 0.1
+    assert bool(hits) == (case.solver not in ("FISTA", "heavy ball"))

@@ -27,6 +27,13 @@ def operate(whole, location):
     return OPERATORS[location] @ whole
 
 
+def ista(normal, data, _):
+    x = np.zeros_like(data)
+    for _ in range(80):
+        x = x - normal(x) + data
+    return x
+
+
 def connect(**options):
     options = {"tolerance": 0.1, "iterations": 80, "cost_rule": False} | options
     return nearhit.connect(None, job="j", geometry={}, memory=1 << 24, **options)
@@ -42,7 +49,7 @@ def on_nodes(work):
 @pytest.mark.parametrize("truth", [TRUTH, TRUTH.real.copy()], ids=["complex", "real"])
 @pytest.mark.parametrize(
     "options",
-    [STEADY | {"blend": True}, FISTA, {"step": 1, "momentum": True, "detail": COARSE}],
+    [STEADY | {"blend": True}, FISTA, {"step": 1, "momentum": False, "detail": COARSE}],
     ids=str,
 )
 def test_a_wrapped_function_is_reused_over_nodes(truth, options):
@@ -52,7 +59,7 @@ def test_a_wrapped_function_is_reused_over_nodes(truth, options):
         def on_floats(v):
             return normal(v.view(truth.dtype)).view("f")
 
-        return fista(on_floats, data.copy().view("f"), None)
+        return (ista if "step" in options else fista)(on_floats, data.copy().view("f"), None)
 
     def node(group, rows):
         with connect() as cache:
@@ -70,13 +77,14 @@ def test_nodes_that_declare_unlike_steps_and_details_go_by_the_strictest():
         def node(group, rows):
             with connect(tolerance=0.1 + group.rank) as cache:
                 split = cache.split_operator("planes", group, **declared(group.rank))
-                fista(split.wrap(operate), (np.array(OPERATORS) @ TRUTH.real)[:, rows], None)
+                ista(split.wrap(operate), (np.array(OPERATORS) @ TRUTH.real)[:, rows], None)
                 return cache.stats()["hits_local"]
 
         return set(on_nodes(node))
 
-    unlike = hits(lambda rank: {"step": 1 - rank / 9, "momentum": rank == 2, "detail": 3 + rank})
-    assert unlike == hits(lambda rank: {"step": 1, "momentum": True, "detail": 3}) != {0}
+    unlike = hits(lambda rank: {"step": 1 - rank / 9, "momentum": False, "detail": 3 + rank})
+    assert unlike == hits(lambda rank: {"step": 1, "momentum": False, "detail": 3}) != {0}
+    assert hits(lambda rank: {"step": 1, "momentum": rank == 2, "detail": 3}) == {0}
 
 
 def test_repeats_are_told_apart_although_a_node_has_the_same_rows_in_each():

@@ -1,5 +1,5 @@
 ---
-summary: A solver that declares its step gets results that serve up to four calls, under limits on the largest change of any one value
+summary: A solver without momentum that declares its step gets results that serve up to four calls, under limits on the largest change of any one value
 status: stands
 release: 0.6.0
 ---
@@ -105,3 +105,44 @@ That evidence needs hits, and a hidden momentum can do harm in the first two liv
 
 A chunk's note holds its plan, four keys and its two entries, and goes to the index after each call, in one request for each shard. The entries themselves are not published.
 A note is sent and waited for, since a request that is only posted may stay half written until the client's next call.
+
+## Momentum gets no lives
+
+The FISTA figures above, and the first section on false declarations, are of the first rule. An independent fuzzer then found four faults in it:
+
+| Solver | What happened |
+|---|---|
+| FISTA with TV by a few warm-started dual steps | Drift over 1% in 60 of 100, at worst 97%. The exact solver doesn't settle either |
+| Heavy ball, truly declared | Drift of up to 3.5%, and a feature 29% off |
+| FISTA with L1, declared without momentum | A feature 40% off |
+| ISTA, ADMM and primal-dual on coupled planes | 3% ended in the false error "its solver has momentum" |
+
+The first idea was to refuse lives unless the whole solve's path is smooth and settling. But one FISTA's steps fell twentyfold in 20 calls, with bends of 4 to 13% of a step, and only then began to ring.
+Its early hits were amplified to 2%. Nothing in the path before a hit tells it from a sound one.
+
+| Rule, on the 91 solves that had gone off course | Worst drift | The example's hits |
+|---|---|---|
+| No lives before call 8, or ever after a step has grown or bent by 30% | 2.0% | Not run |
+| The same with call 16 and 15% | 0 | None |
+| **No lives with momentum** | 0 | None |
+
+The strict rule kept nothing, and had no argument for it. So `momentum=True` now gives exact results, and the examples solve by ISTA, with 59% of hits at 2.0 times the speed.
+That is against ISTA without the cache: FISTA needs fewer iterations for the same answer.
+
+### Disproving momentum before any hit
+
+A gradient step `s` bends the path by `−s J`, where `J` is the result's change. Two tests of that, on 60 and 234 FISTAs that hid their momentum:
+
+| Test | FISTAs that pass | Others that pass |
+|---|---|---|
+| Five steps are at most a fifth longer than a gradient step's | Over a quarter | Half of ADMMs |
+| The rest of the bend holds at most 0.08 of the last bend, in eight calls | 6% | 95% of ISTAs, 98% of ADMMs, 71% of primal-duals |
+| **At most 0.15** | 8% | 99%, 98%, 78% |
+
+Most FISTAs that pass are too stiff or ring too much to hit. An understated step adds to the same fit, so it too gets no hits, except in ADMM, whose outer steps offset it.
+The examples' own step was understated by a tenth, and now includes their transforms' scale.
+Stiff locations are followed through those calls. Without them the example's fit was 0.37 and not −0.01, since they bend the other planes' paths. A client that holds only weak planes has the same bias, and loses its hits: the example with moving planes has 17 to 45%.
+Judging only the last five calls would save most of those, but passes 22 hidden FISTAs and not 18. Sharing the fit between clients is untried.
+
+Momentum that shows later ends the hits without an error. The error for a false step needs four calls' evidence: from one, it refused 2 of 184 true ADMMs.
+The false alarms had also held back some ADMMs, of which one then changed a feature by 10.5%. So the share of the detail went from 12% to 6%, which made that 4.0% and cost it five points of hits.

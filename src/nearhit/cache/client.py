@@ -158,7 +158,7 @@ class Cache:
 
         Args:
             step: the factor by which the solver multiplies results; the largest, if it varies.
-            momentum: whether the solver has any, as FISTA does.
+            momentum: whether the solver has any, as FISTA does. All its results are then exact.
             detail: the faintest contrast that matters, in the units of the input's values.
             spread: over how many input values a transform has spread each value of the unknown.
                 1 if the chunks are pieces of it. By default, the number of locations.

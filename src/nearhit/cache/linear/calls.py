@@ -19,7 +19,7 @@ from nearhit.cache.local.entry import Entry
 from nearhit.cache.local.metadata import Metadata
 from nearhit.cache.native import _vectors
 from nearhit.cache.operator_entries import OperatorEntries, deadline_for
-from nearhit.cache.turns.lives import Course, Lives, Seen
+from nearhit.cache.turns.lives import LONGEST, Course, Lives, Seen
 from nearhit.cache.turns.reaction import LAGS, Reaction
 
 log = logging.getLogger("nearhit.cache")
@@ -31,10 +31,13 @@ Total = Callable[[np.ndarray], np.ndarray]
 
 _ORDERS = 3  # differences of a path
 _FAR = 4.0  # times a limit: a location that will need many calls to come under it
-_OPENING = 8  # calls in which any solver's steps are long
+_OPENING = 12  # calls in which any solver's steps are long, and its momentum is measured
 _SHARPNESS = 16  # a sum of such powers over the nodes is close to its largest term
+_STRAIGHT = 0.01  # of a step: a smaller bend may be rounding
+_TURN = 2 * LONGEST  # steps: no stable solver bends by more in reaction to a life's end
 _FEW = 10  # calls for each hit
 _ADAPTING = 0.1
+_MOMENTUM = "a solver with momentum gets only exact results, since it can amplify any error"
 _UNSEEN = Seen(*[math.inf] * 5)
 
 
@@ -74,7 +77,7 @@ class Calls:
         self._handover = Handover(entries, self._places.release)
         self._reaction = Reaction(lives)
         self._first = self._now = (self._context.iterations or range(0)).start
-        self._may_hit = lives.tolerance >= RESOLUTION
+        self._may_hit = lives.tolerance >= RESOLUTION and not lives.momentum
         self.warns = True
         """Whether it is to say, on closing, why it had few hits."""
         self._has_calls = False  # since `_now` began
@@ -115,7 +118,8 @@ class Calls:
 
     def stats(self) -> dict[str, Any]:
         counts = self._entries.counts
-        return counts.as_dict() | self._places.report(counts)
+        report = counts.as_dict() | self._places.report(counts)
+        return report | {"stepped_aside": _MOMENTUM} if self._lives.momentum else report
 
     def _admit(
         self, xs: Sequence[np.ndarray] | np.ndarray, locations: Sequence[Any]
@@ -181,15 +185,17 @@ class Calls:
             (norm, step, bend, distance), (speed, lacks_result) = map(math.sqrt, row[:4]), row[4:6]
             speed = lives.detail * speed ** (1 / _SHARPNESS)
             course, call.seen = place.course, (seen := Seen(norm, step, bend, distance, speed))
-            if (lag := now - 1 - place.jumped_at) == 0 or (lag < LAGS and place.hit_at == now - 1):
-                self._reaction.add(lag, *row[6:])
+            lag, is_turn = now - 1 - place.jumped_at, bend > _TURN * course.pace
+            if not is_turn and (lag == 0 or (lag < LAGS and place.hit_at == now - 1)):
+                self._reaction.add(lag, *row[6:9])
+            self._reaction.add_bend(*row[9:])
             if lives.hits(course, now, seen, scale) and not lacks_result:
                 place.hit_at = now
                 self._keep_input(call, now, scale)
                 continue
             call.replaced, place.result, call.y, call.source = place.result, None, None, None
             middle = course.middle
-            place.jumped_at = now if place.hit_at == now - 1 else place.jumped_at
+            place.jumped_at = now if place.hit_at == now - 1 and not is_turn else place.jumped_at
             call.lead = lives.plan(course, now, seen, scale)
             call.elapsed = course.middle - middle
         return scale
@@ -213,6 +219,12 @@ class Calls:
         step, bend, third = [*orders[1:], zero, zero, zero][:_ORDERS]
         jump = zero if place.jump is None else place.jump
         gram = _vectors.gram([step, bend, key - result.key if result else zero, third, jump])
+        carried = math.nan, math.nan
+        has_jumped = place.jump is not None and place.course.life == 1
+        if self._lives.is_damped is None and len(orders) > _ORDERS and has_jumped:
+            rest = bend + np.float32(self._lives.step) * jump
+            (last_bend, product), _ = _vectors.gram([bend - third, rest])
+            carried = product, last_bend + _STRAIGHT**2 * gram[0][0]
         call.spent += time.monotonic() - began
         return [
             norm * norm,
@@ -223,6 +235,7 @@ class Calls:
             call.y is None,
             *gram[3][3:],
             gram[4][4],
+            *carried,
         ]
 
     def _read(self, entry: Entry, deadline: float, counts: bool = True) -> np.ndarray | None:
@@ -348,9 +361,13 @@ class Calls:
         course, lives = place.course, self._lives
         if not math.isfinite(seen.step + course.peak):
             return None
-        if lives.is_stiff(course) or seen.step > seen.norm or math.inf > seen.bend > seen.step:
+        if lives.is_damped is False or seen.step > seen.norm:
             return False
-        return now < self._first + _OPENING or lives.load(course, now, seen, scale, 2) <= _FAR
+        if now < self._first + _OPENING:  # stiff locations too, since they bend the others' paths
+            return True
+        if lives.is_stiff(course) or math.inf > seen.bend > seen.step:
+            return False
+        return lives.load(course, now, seen, scale, 2) <= _FAR
 
     def _summed(self, rows: list[list[float]]) -> list[list[float]]:
         return self._total(np.array(rows, float)).tolist() if self._total else rows

@@ -29,6 +29,7 @@ class _Note(msgspec.Struct, array_like=True):
     result: Entry | None
     before: Entry | None
     seconds: float
+    jump: bytes | None
 
 
 _decode = msgspec.msgpack.Decoder(_Note).decode
@@ -63,6 +64,7 @@ class Handover:
                 place.course, place.followed, place.note = note.course, note.call, found.id
                 place.result, place.before = note.result, note.before
                 place.seconds = note.seconds
+                place.jump = np.frombuffer(note.jump, np.float32) if note.jump else None
 
     def leave(self, places: list[Place], now: int, worth: float) -> None:
         """Replace the notes of these. One that was not followed in call `now` gets none."""
@@ -86,6 +88,7 @@ class Handover:
         is_sound = (
             note.call == now - 1
             and len(note.keys) > 1
+            and (note.jump is None or len(note.jump) == size)
             and all(len(key) == size for key in (*note.keys, *(e.key_bytes for e in entries)))
             and 1 <= min(course.life, course.longest) <= max(course.life, course.longest) <= LONGEST
             and course.losses >= 0
@@ -105,5 +108,6 @@ def _text(place: Place, now: int) -> bytes | None:
     for entry in filter(None, (place.result, place.before)):
         entry.seal = entry.description_sum()
     keys = [key.tobytes() for key in (place.result_key, *place.path)]
-    note = _Note(now, place.course, keys, place.result, place.before, place.seconds)
+    jump = None if place.jump is None else place.jump.tobytes()
+    note = _Note(now, place.course, keys, place.result, place.before, place.seconds, jump)
     return msgspec.msgpack.encode(note)

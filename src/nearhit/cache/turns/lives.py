@@ -2,7 +2,12 @@
 
 A result's *life* is the number of calls that it serves. A miss transforms the input that is
 expected in the middle of that life, so the life's errors cancel, and a hit needs no arithmetic.
-Neighbours take turns to miss. Four limits shorten a life:
+Neighbours take turns to miss.
+
+Only a solver that has shown that it has no momentum gets lives. One with momentum can look smooth
+and settling for many calls, and then turn unstable and amplify what their hits have left.
+
+Four limits shorten a life:
 
 - **Stability.** A held result is a delay in the solver's loop, whose gain is the step times the
   operator's gain at that location.
@@ -25,13 +30,10 @@ from nearhit.cache.keys.key import accepted_distance
 
 LONGEST = 4
 _MOST_LOAD = 1.0  # gain × step × life
-_MOST_LOAD_WITH_MOMENTUM = 2.7  # gain × step × life × (life + 2)
-_SHARE_OF_DETAIL = 0.12
-_SHARE_OF_DETAIL_WITH_MOMENTUM = 0.007
-_UNPROVEN = 3.0  # times that, for a solver that has yet to show that it has no momentum
-_FULL_SHARE_UNTIL = 40  # the call after which it falls, with momentum
+_SHARE_OF_DETAIL = 0.06
+_FIRST_SHARE_OF_DETAIL = 0.021  # until the solver's reaction to a hit has been measured
+_FULL_SHARE_UNTIL = 40  # the call after which that falls
 _FASTEST = 10.0  # details in a step
-_FASTEST_WITH_MOMENTUM = 1.0
 _ALONE = 9  # added to the spread, since few locations have no neighbours to offset their errors
 _DRIFT = 0.1  # of the inputs' norm: what stands for the detail in the limit on norms
 _RINGING = 0.6  # of a step: a bend at which no life begins
@@ -92,10 +94,12 @@ class Lives:
         self, step: float, momentum: bool, detail: float, tolerance: float, spread: float | None
     ) -> None:
         self.step, self.momentum, self.detail = step, momentum, detail
+        self.is_damped: bool | None = None
+        """Whether the solver's path shows that it has no momentum. None until that is known."""
         self.is_proven = False
-        """Whether the solver has reacted to its hits as one without momentum does."""
+        """Whether it has also reacted to its hits as a gradient step does."""
         self.tolerance = tolerance
-        self._highest = [0.0, 0.0]  # loads under a step of 1, without momentum and with it
+        self._highest = 0.0  # of the loads under a step of 1
         self._is_spread_told, self.spread = spread is not None, spread or 1.0
         """The number of values whose errors may meet in one value of the unknown."""
 
@@ -125,16 +129,14 @@ class Lives:
         elif course.middle < now - 1:
             course.losses = 0
         is_calm = seen.bend <= _RINGING * seen.step and now >= course.resumes
-        may_hold = is_calm and self.haste(seen) <= 1
+        may_hold = self.is_damped and is_calm and self.haste(seen) <= 1
         course.life = self.longest(course, now, seen, scale) if may_hold else 1
         life = 1 + -(now + 1 + course.turn) % course.life
         course.due, course.middle, course.pace = now + life, now + (life - 1) / 2, seen.step
         if life > 1:
-            for momentum, highest in enumerate(self._highest):
-                load = self._error(course, scale, life) / _share(now, bool(momentum))
-                unstable = _stiffness(course, life, bool(momentum))
-                self._highest[momentum] = max(highest, load, unstable)
-        # Steps shorten as a solve settles, and momentum fades at the same rate.
+            load = self._error(course, scale, life) / _SHARE_OF_DETAIL
+            self._highest = max(self._highest, load, _stiffness(course, life))
+        # Steps shorten as a solve settles.
         return (life - 1) / 2 - (life * life - 1) / (4 * (now + 3))
 
     def longest(self, course: Course, now: int, seen: Seen, scale: float) -> int:
@@ -148,22 +150,20 @@ class Lives:
         """How much of the tightest limit such a life would use."""
         if not ((radius := self.radius(scale)) > 0 and seen.step < math.inf):
             return math.inf
-        share = _share(now, self.momentum)
-        if not (self.momentum or self.is_proven):
-            share = _UNPROVEN * _share(now, True)
+        fading = min((_FULL_SHARE_UNTIL + 10) / (now + 10), 1) ** 2
+        share = _SHARE_OF_DETAIL if self.is_proven else _FIRST_SHARE_OF_DETAIL * fading
         error = self._error(course, scale, life) / share
         reach = seen.step * (life - 1) / 2 / radius
-        return max(self.step * max(error, _stiffness(course, life, self.momentum)), reach)
+        return max(self.step * max(error, _stiffness(course, life)), reach)
 
     def haste(self, seen: Seen) -> float:
         """How much of the limit on the input's speed it uses."""
-        most = _FASTEST_WITH_MOMENTUM if self.momentum else _FASTEST
-        return seen.speed * self._meeting / (most * self.detail)
+        return seen.speed * self._meeting / (_FASTEST * self.detail)
 
     @property
     def highest_load(self) -> float:
-        """On the limits, of any life so far, by today's `step` and `momentum`."""
-        return self.step * self._highest[self.momentum]
+        """On the limits, of any life so far, by today's `step`."""
+        return self.step * self._highest
 
     def hindrance(self, course: Course, now: int, seen: Seen, scale: float) -> Hindrance | None:
         """What has kept a miss from a longer life, if that is known."""
@@ -176,6 +176,8 @@ class Lives:
                 "the step times the function's norm is too large: {:.2f}",
                 self.step * course.gain,
             )
+        if self.is_damped is False:
+            return "the inputs move as under momentum, or under a longer step", 0
         haste = self.haste(seen) if seen.speed < math.inf else 0
         excess = max(self.load(course, now, seen, scale, 2), haste)
         return (
@@ -186,7 +188,7 @@ class Lives:
 
     def is_stiff(self, course: Course) -> bool:
         """Whether the location can never hold a result."""
-        return course.longest == 1 or self.step * _stiffness(course, 2, self.momentum) > 1
+        return course.longest == 1 or self.step * _stiffness(course, 2) > 1
 
     @property
     def _meeting(self) -> float:
@@ -199,14 +201,6 @@ class Lives:
         return (life * life - 1) / 12 * max(of_detail, course.change / (_DRIFT * scale))
 
 
-def _stiffness(course: Course, life: int, momentum: bool) -> float:
+def _stiffness(course: Course, life: int) -> float:
     """How much of the limit on stability a life uses, under a step of 1."""
-    return (
-        course.gain * life * ((life + 2) / _MOST_LOAD_WITH_MOMENTUM if momentum else 1 / _MOST_LOAD)
-    )
-
-
-def _share(now: int, momentum: bool) -> float:
-    """Of the detail, that a life may leave. Momentum keeps an error for as long as it has run."""
-    lasting = _SHARE_OF_DETAIL_WITH_MOMENTUM * min((_FULL_SHARE_UNTIL + 10) / (now + 10), 1) ** 2
-    return lasting if momentum else _SHARE_OF_DETAIL
+    return course.gain * life / _MOST_LOAD

@@ -1,6 +1,9 @@
 """Measures the step and the momentum that a solver has declared, from how it reacts to results.
 
-A miss that ends a life makes the result jump by `J`. A gradient step `s` then changes the third
+Before any hit: a gradient step `s` bends the inputs' path by `−s J`, where `J` is the change of the
+result. Momentum adds its own share of the last bend, and that share is fitted.
+
+After hits: a miss that ends a life makes the result jump. The gradient step then changes the third
 difference of the inputs by `−s J` in the next call, and by `+s J` in the one after. Momentum
 doubles the first, so that the push lasts. Both factors are fitted to the keys of all locations.
 Bounds and regularisers weaken the reaction, but they weaken the effect of an error as well.
@@ -17,15 +20,19 @@ _LEAST_EXPLAINED = 0.03  # of a third difference's square; chance explains 0.002
 _CONCLUSIVE = 0.1  # the same for an error, since other locations' jumps can explain a little
 _FALSE_STEP = 2.0  # times the declared one
 _LASTING = 1.3  # the first factor over the second, in a solver with momentum
-_WITNESSES = 4  # calls that must have shown momentum, for an error
-_LEAST_FELT = 0.25  # of the step: under a weaker reaction, errors do little
+_WITNESSES = 4  # calls that must have shown a reaction, since ADMM's outer step can mimic one
+_OPENING = 8  # calls whose bends must show that the solver has no momentum
+_WINDOW = 5  # of those, at either end, whose mean counts
+_MOST_MOMENTUM = 0.15  # a step that is longer than declared adds its excess to the fit
 
 
 class Reaction:
     """Corrects the `lives` of a solver that is not as declared."""
 
     def __init__(self, lives: Lives) -> None:
-        self._lives, self._step, self._momentum = lives, lives.step, lives.momentum
+        self._lives, self._step = lives, lives.step
+        self._bends: list[tuple[float, float]] = []
+        self._momenta: list[float] = []
         self._pushes: list[tuple[int, float, float, float]] = []
         self._sums = [[0.0, 0.0, 0.0] for _ in range(LAGS)]
         self._is_finished = False
@@ -35,6 +42,11 @@ class Reaction:
         """Those that have shown the later reaction."""
         return self._sums[-1][0]
 
+    def add_bend(self, product: float, last: float) -> None:
+        """Take in the last bend's product with what the gradient leaves of this, and its square."""
+        if self._lives.is_damped is None and math.isfinite(product + last):
+            self._bends.append((product, last))
+
     def add(self, lag: int, third: float, product: float, jump: float) -> None:
         """Take in the squares of a third difference and of a jump, and their inner product."""
         if math.isfinite(third + jump) and third > 0:
@@ -42,6 +54,7 @@ class Reaction:
 
     def end_call(self) -> None:
         """Each of the solver's calls has the same weight."""
+        self._judge_bends()
         pushes, self._pushes = self._pushes, []
         if not pushes:
             return
@@ -51,25 +64,34 @@ class Reaction:
                 sums[i] += total / totals[0]
         (first, second), lives = (_factor(*sums) for sums in self._sums), self._lives
         is_lasting = -first > _LASTING * max(second, 0.0) and self._calls > 0
-        lives.momentum, lives.is_proven = self._momentum or is_lasting, first < 0 < second
-        step = min(-first / (1 + lives.momentum), second if self._calls else math.inf)
+        lives.is_proven = first < 0 < second and not is_lasting
+        if is_lasting and second > 0 and self._calls >= _WITNESSES:
+            lives.is_damped = False
+        step = min(-first / (1 + is_lasting), second if self._calls else math.inf)
         lives.step = _FALSE_STEP * step if step > _FALSE_STEP * self._step else self._step
 
+    def _judge_bends(self) -> None:
+        """The verdict is final, since a bound can hide momentum for some calls."""
+        bends, self._bends, momenta = self._bends, [], self._momenta
+        product, last = (sum(bend[i] for bend in bends) for i in range(2))
+        if last > 0:
+            momenta.append(product / last)
+            if len(momenta) == _OPENING:
+                most = max(sum(momenta[:_WINDOW]), sum(momenta[-_WINDOW:])) / _WINDOW
+                self._lives.is_damped = most <= _MOST_MOMENTUM
+
     def finish(self, name: str) -> None:
-        """Raise, once, if results were reused that the true declaration would have refused."""
+        """Raise, once, if results were reused that the true step would have refused."""
         lives, was_finished, self._is_finished = self._lives, self._is_finished, True
-        (weight, product, jump), first = self._sums[0], -_factor(*self._sums[0]) / self._step
+        weight, product, jump = self._sums[0]
         is_longer = (
             lives.step > self._step and product**2 > min(_CONCLUSIVE * max(weight, 3), 1) * jump
         )
-        is_plain = first > (_LEAST_FELT if self._calls >= _WITNESSES else _LASTING)
-        is_false = is_longer or (lives.is_proven and is_plain and lives.momentum != self._momentum)
-        if is_false and lives.highest_load > 1 and not was_finished:
-            seen = f"steps by about {lives.step / _FALSE_STEP:.2g}" if is_longer else "has momentum"
+        if is_longer and self._calls >= _WITNESSES and lives.highest_load > 1 and not was_finished:
             raise NearhitError(
-                f"the operator {name!r} is declared with step={self._step:.2g} and "
-                f"momentum={self._momentum}, but its solver {seen}. Reused results may have "
-                "changed faint features: solve again with the true values"
+                f"the operator {name!r} is declared with step={self._step:.2g}, but its solver "
+                f"steps by about {lives.step / _FALSE_STEP:.2g}. Reused results may have "
+                "changed faint features: solve again with the true step"
             )
 
 

@@ -1,6 +1,6 @@
-"""PyProximal's FISTA, unchanged, with the cache inside its normal operator.
+"""PyProximal's ISTA, unchanged, with the cache inside its normal operator.
 
-python examples/pyproximal_fista.py [SIZE]
+python examples/pyproximal_ista.py [SIZE]
 """
 
 import sys
@@ -9,7 +9,7 @@ import time
 import numpy as np
 import pylops
 import pyproximal
-from planes import DETAIL, Scan, report
+from planes import DETAIL, STEP, Scan, report
 
 import nearhit
 
@@ -34,7 +34,6 @@ def solve(normal):
         pyproximal.Box(lower=0),
         np.zeros(board.size, np.float32),
         tau=1.0,
-        acceleration="fista",
         niter=ITERATIONS,
     )
 
@@ -48,7 +47,9 @@ between = time.perf_counter()
 with nearhit.connect(
     None, job="board", geometry={"n": N}, tolerance=0.1, iterations=ITERATIONS
 ) as cache:
-    volume = solve(operator(cache.linear(scan.normal, step=1, momentum=True, detail=DETAIL).many))
+    volume = solve(
+        operator(cache.linear(scan.normal, step=STEP, momentum=False, detail=DETAIL).many)
+    )
     hits = cache.stats()["hits_local"] / (scan.planes * ITERATIONS)
 ended = time.perf_counter()
 
