@@ -133,3 +133,32 @@ These runs came before hits were [kept to the middle of a solve](../reuse/turns.
 ## The slab, with a third of the bytes
 
 **The question:** with the new codes, shares by speed, fewer saves and shorter ends, what sets the slab's pace on 16 real machines? One machine shows neither their links' cost nor their changing speeds.
+
+The same chip with other seeds, on AMD EPYC (Zen 4) machines. Each pair of runs had one cluster, with the new build first:
+
+| Build | Seconds | 0.5.0 | Hits | GB between workers, without saves | Saves | Outside the iterations, s | Stolen by the hosts |
+|---|---|---|---|---|---|---|---|
+| 3a185796 | 389 | 381 | 18% | 305, for 532 | 2, for 5 | 54 | 8%, and 43% on one |
+| 757b5a2e | **275** | 341 | 19% | 316, for 529 | 2, for 4 | 56 | 5% |
+
+The second volume was 0.0024% from 0.5.0's. The first run moved rows once, after iteration 9. That cost 12.5 s, and left a machine that had been slow only for a while idle for good, so moves now wait longer. The second made none.
+
+**The cores now set the pace, and no longer the links.** A sampling profile of one machine, in iterations 12 to 19 of the first build, which took 3.6 s each:
+
+| | Share of its four cores |
+|---|---|
+| Idle | 32% |
+| FFTs and TV | 27% |
+| Ledgers, trends and rounding | 13% |
+| The kernel: network and fresh pages | 13% |
+| Rice's code | 8% |
+| Python, copies, the tunnel's own process, encryption | 7% |
+
+So the arithmetic alone takes 1 s an iteration there, and 100 s for the job is out of reach on these machines without cheaper transforms. A wrong guess: we had expected the seconds to follow the bytes, but coding them costs most of what the links no longer do.
+
+In the second run, an iteration without hits took 2.4 to 3 s, and one with nearly half of its planes resting 1.7 to 2.0. The first ten took 37 s. One machine was last in 54 iterations, at 1.6 times the median's work.
+Screening took 11 s, the examination with the kernels 8, reading and backprojection 10, and the misfit with the writing 24, in which the nodes were idle and waited for the command.
+
+## The full job, with a third of the bytes
+
+**The question:** do the new codes, saves and set-up hold on 64 machines, and what does the 2048³ job take there?
