@@ -18,9 +18,22 @@ class Case(NamedTuple):
     gain: float = 0.3
     falloff: float = 0.0
     momentum: bool = False
+    step: float = 1.0
+
+
+def short_admm(normal, data, x):
+    z, dual = x, 0 * x
+    for _ in range(7):
+        for _ in range(3):
+            x = x - (normal(x) - data + 0.1 * (x - z + dual)) / 1.1
+        z = x + dual - np.clip(x + dual, -0.002, 0.002)
+        dual = dual + x - z
+    return x
 
 
 def solve(case, normal, data, x):
+    if case.solver == "ADMM":
+        return short_admm(normal, data, x)
     last, ahead = x, x
     for k in range(ITERATIONS):
         new = ahead - normal(ahead) + data + (case.solver == "heavy ball") * 0.97 * (x - last)
@@ -45,7 +58,7 @@ def outcome(case):
     exact = through(lambda planes: list(map(blur, planes, range(len(planes)))))
     given = exact(truth), ndimage.gaussian_filter(truth, (0, 2, 2)) * (case.seed % 2)
     with nearhit.connect(None, job="j", geometry={}, tolerance=0.1, cost_rule=False) as cache:
-        normal = cache.linear(blur, step=1, momentum=case.momentum, detail=case.detail)
+        normal = cache.linear(blur, step=case.step, momentum=case.momentum, detail=case.detail)
         answer = solve(case, through(normal.many), *given)
         hits = cache.stats()["hits_local"]
     error = answer - (wanted := solve(case, exact, *given))

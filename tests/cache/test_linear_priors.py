@@ -5,7 +5,7 @@ import pytest
 from scipy import ndimage
 
 import nearhit
-from tests.cache.coupled_planes import CASES, outcome
+from tests.cache.coupled_planes import CASES, Case, outcome
 
 SIDE, SLICES = 12, 4
 
@@ -72,3 +72,13 @@ def test_a_solve_on_coupled_planes_ends_on_course_without_an_error(case):
     drift, change, hits = outcome(case)
     assert drift < 0.01 and change < 0.1
     assert bool(hits) == (case.solver not in ("FISTA", "heavy ball"))
+
+
+def test_a_step_far_below_a_short_admms_ends_in_an_error():
+    with pytest.raises(nearhit.NearhitError, match="steps by about"):
+        outcome(Case("ADMM", "L1", 0, 0.003, 0.9, 1, step=0.01))
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="its outer steps hide its reaction")
+def test_a_false_step_that_a_short_admm_hides_keeps_the_detail():
+    assert outcome(Case("ADMM", "L1", 2, 0.003, 0.9, 1, step=0.01))[1] < 0.1

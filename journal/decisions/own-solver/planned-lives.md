@@ -145,4 +145,8 @@ Stiff locations are followed through those calls. Without them the example's fit
 Judging only the last five calls would save most of those, but passes 22 hidden FISTAs and not 18. Sharing the fit between clients is untried.
 
 Momentum that shows later ends the hits without an error. The error for a false step needs four calls' evidence: from one, it refused 2 of 184 true ADMMs.
+Less will do where a limit was exceeded eightfold, since short ADMMs with a step a hundred times too small were otherwise silently 13 to 19% off.
 The false alarms had also held back some ADMMs, of which one then changed a feature by 10.5%. So the share of the detail went from 12% to 6%, which made that 4.0% and cost it five points of hits.
+
+On fresh seeds, 1,000 true ISTAs, ADMMs and primal-duals had no error, and features within 6.5%. Of 1,000 solves that hid their momentum, 7 had over 2% of hits, and features were within 6.5%.
+An ADMM with a step ten times too small still changed a feature by 13% without an error, in 1 of 300. At a hundred times, a value moved by 38% of the detail.

@@ -21,6 +21,7 @@ _CONCLUSIVE = 0.1  # the same for an error, since other locations' jumps can exp
 _FALSE_STEP = 2.0  # times the declared one
 _LASTING = 1.3  # the first factor over the second, in a solver with momentum
 _WITNESSES = 4  # calls that must have shown a reaction, since ADMM's outer step can mimic one
+_GROSS_LOAD = 8.0  # times a limit, for an error on fewer; mimicry has reached 2.5
 _OPENING = 8  # calls whose bends must show that the solver has no momentum
 _WINDOW = 5  # of those, at either end, whose mean counts
 _MOST_MOMENTUM = 0.15  # a step that is longer than declared adds its excess to the fit
@@ -87,7 +88,8 @@ class Reaction:
         is_longer = (
             lives.step > self._step and product**2 > min(_CONCLUSIVE * max(weight, 3), 1) * jump
         )
-        if is_longer and self._calls >= _WITNESSES and lives.highest_load > 1 and not was_finished:
+        most_load = 1 if self._calls >= _WITNESSES else _GROSS_LOAD
+        if is_longer and lives.highest_load > most_load and not was_finished:
             raise NearhitError(
                 f"the operator {name!r} is declared with step={self._step:.2g}, but its solver "
                 f"steps by about {lives.step / _FALSE_STEP:.2g}. Reused results may have "
