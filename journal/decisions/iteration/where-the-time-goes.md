@@ -162,3 +162,9 @@ Screening took 11 s, the examination with the kernels 8, reading and backproject
 ## The full job, with a third of the bytes
 
 **The question:** do the new codes, saves and set-up hold on 64 machines, and what does the 2048³ job take there?
+
+One run of 757b5a2e, as in the first section but on other machines, took **405 s**, against that section's 492. Nothing failed, and the misfit was the same 0.0253. The volume was not compared with another.
+It had 13% of hits and two saves, and a machine sent 15 GB in place of 33. The set-up took 41 s in place of 60.
+
+**The slowest machines still set the pace.** The median one waited 164 s in the sums, and its cores were idle for half of the iterations' time. Two machines were last in 46 iterations, at 2.5 times the median's work.
+The job neither moved rows from them nor left them behind. We have not found out why: its memory may have allowed no larger share, or a move's cost may have seemed too high.
