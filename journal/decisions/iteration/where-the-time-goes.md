@@ -168,3 +168,7 @@ It had 13% of hits and two saves, and a machine sent 15 GB in place of 33. The s
 
 **The slowest machines still set the pace.** The median one waited 164 s in the sums, and its cores were idle for half of the iterations' time. Two machines were last in 46 iterations, at 2.5 times the median's work.
 The job neither moved rows from them nor left them behind. We have not found out why: its memory may have allowed no larger share, or a move's cost may have seemed too high.
+
+## One machine
+
+0514f8d9 and 0.5.0 in turn, three runs each with default settings, on 32 AMD EPYC cores with AVX2 and chips of fresh seeds. A 1024²×256 chip took 37.7 to 39.3 s against 51.1 to 58.3, and one of 384²×64 took 4.9 to 5.6 s against 5.0 to 6.4.

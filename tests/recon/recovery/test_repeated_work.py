@@ -20,6 +20,8 @@ from tests.recon.killed_commands import BLIND, at_start
 OPTIONS = {"lamino_angle": TILT, "slices": 16, "iterations": 6}
 AS_IF_LARGE = """
 from nearhit.recon.job import scan_stamp, volume_rows
+from nearhit.recon.worker import finishing
+finishing._ROUNDED_FROM_BYTES = 0
 scan_stamp.file_status = lambda path: (0, 0, 0)
 volume_rows._LEAST_STRIP_BYTES = volume_rows._COMMIT_SECONDS = 0
 """
