@@ -84,7 +84,11 @@ INLINE uint8_t *write_piece(uint8_t *to, const char *codes, uint32_t last_head, 
     for (int bit = low; bit--; to += PLANE) {
         Row plane = {0};
         EACH_ROW plane += plane + (folded[7 - j] >> bit & 1);
+#if __GNUC__ >= 9 || defined(__clang__)
         *(Plane *)to = __builtin_convertvector(plane, Plane);
+#else
+        for (size_t i = 0; i < sizeof(Plane) / sizeof((*(Plane *)to)[0]); i++) (*(Plane *)to)[i] = plane[i];
+#endif
     }
     uint64_t word = 0, filled = 0;
     UNROLLED for (int i = 0; i < PIECE / 8; i++) {

@@ -96,6 +96,16 @@ INLINE void store_tile(const Plane *p, idx strip, idx block, const cvec *values,
     }
 }
 
+INLINE vec floats_of(ivec integers) {
+#if __GNUC__ >= 9 || defined(__clang__)
+    return __builtin_convertvector(integers, vec);
+#else
+    vec floats = {0};
+    for (int i = 0; i < LANES; i++) floats[i] = integers[i];
+    return floats;
+#endif
+}
+
 INLINE void load_tile(const Plane *p, idx strip, idx block, cvec *values, const int32_t *places, const int narrow) {
     const vec *tile = tile_at(p, strip, block, narrow);
     const float unit = narrow ? *unit_at(p, strip, block) / (1 << 16) : 0;
@@ -105,8 +115,8 @@ INLINE void load_tile(const Plane *p, idx strip, idx block, cvec *values, const 
         if (places) transpose(rows);
         EACH_LANE (i)
             if (!narrow) *(part ? &VALUE(i).im : &VALUE(i).re) = rows[i];
-            else VALUE(i) = (cvec){__builtin_convertvector((ivec)rows[i] << 16, vec) * unit,
-                                   __builtin_convertvector((ivec)rows[i] & ~0xffff, vec) * unit};
+            else VALUE(i) = (cvec){floats_of((ivec)rows[i] << 16) * unit,
+                                   floats_of((ivec)rows[i] & ~0xffff) * unit};
     }
 }
 
