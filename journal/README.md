@@ -66,7 +66,6 @@ the `release` that first held the entry and, if something has taken its place, `
 | --- | --- |
 | [faint-features-that-no-detector-finds](bugs/reuse/faint-features-that-no-detector-finds.md) | Reuse changed faint features in plain and light parts by 20 to 90%, and a plain region by 2.7%, so the limit is now low for every scan |
 | [small-jobs-paid-for-the-cache](bugs/reuse/small-jobs-paid-for-the-cache.md) | Small or very noisy jobs took up to 1.14 times as long as with `--no-cache` |
-| [lost-copies-are-restored-onto-a-slow-disk](bugs/saves/lost-copies-are-restored-onto-a-slow-disk.md) | After a node is lost, its copies can be restored onto a disk that the job has found slow, and saves wait for that |
 | [a-pin-at-the-scans-end-cost-views](bugs/screening/a-pin-at-the-scans-end-cost-views.md) | Screening left out sound views in which a dense pin was at the frame's side, and filled a level foil as a gap |
 | [a-small-obstruction-was-solved-as-sample](bugs/screening/a-small-obstruction-was-solved-as-sample.md) | Something that covered a few percent of the frame for some views was solved as sample |
 | [blank-darks](bugs/screening/blank-darks.md) | Blank darks displaced the real ones |

@@ -217,9 +217,10 @@ class Saving:
         """
         manifest = self.manifest
         assert manifest
-        self._mesh.gather(None, None, ("loaded", 0, 0))
+        slow_disks = self._mesh.gather(self._saver.slow_disks, list[str], ("loaded", 0, 0))
         if self._mesh.rank:
             return
+        self._note_slow_disks(slow_disks)
         self._keep(manifest)
         lasting = [part.array for part in self.parts(Order.DATA)]
         if is_whole and tiling.as_saved(manifest, lasting) == [*map(tiling.described, lasting)]:
@@ -228,6 +229,11 @@ class Saving:
         if self._saver.can_save:
             verify = self._follows_a_failure
             self._in_background(lambda: self._saver.repair(manifest, verify))
+
+    def _note_slow_disks(self, found: list[list[str]]) -> None:
+        """Leader: those that each worker goes round. The copies that it restores do so too."""
+        self._slow_disks = {node for nodes in found for node in nodes}
+        self._saver.go_round(self._slow_disks)
 
     def _lasting_of(self, tiles: list[Tile]) -> list[Tile]:
         names = {part.array.name for part in self.parts(Order.DATA)}
@@ -484,7 +490,7 @@ class Saving:
         if (carried := [] if Order.DATA in order else self._lasting) is None:
             raise SaveDelayed("the data term must be saved again")
         tiles = [*carried, *(tile for part in parts for tile in part.tiles)]
-        self._slow_disks = {node for part in parts for node in part.slow_disks}
+        self._note_slow_disks([part.slow_disks for part in parts])
         arrays = [tiling.described(part.array) for part in self.parts(order | Order.DATA)]
         self._keep(self._saver.commit(iteration, tiles, meta, arrays))
         self._lasting = self._lasting_of(tiles)

@@ -10,7 +10,7 @@ from nearhit.state.disks.peers import Peers, cause
 from nearhit.state.disks.protocol import Disk
 from nearhit.state.disks.store import PackStore
 from nearhit.state.errors import StateLost
-from nearhit.state.packs import PAGE, Block, Extent, aligned_buffer, blocks
+from nearhit.state.packs import PAGE, Advancing, Block, Extent, aligned_buffer, blocks
 from nearhit.state.scrubbing import scrub
 from nearhit.wire import NotListening, Unauthenticated, WireError
 
@@ -78,18 +78,18 @@ class Gatherer:
         self,
         target: PackStore,
         extents: list[Extent],
-        working: Callable[[], None] = lambda: None,
+        advancing: Advancing = lambda *_: None,
         unless_intact: bool = False,
     ) -> None:
-        """Write the pack there, durably. `working` is called as that advances."""
-        if unless_intact and is_intact(target, self._pack, extents, working):
+        """Write the pack there, durably."""
+        if unless_intact and is_intact(target, self._pack, extents, partial(advancing, 0.0, 0)):
             return
         parts, buffer = list(blocks(extents)), aligned_buffer()
         size = parts[-1].offset + parts[-1].size if parts else PAGE
         with target.writer(self._pack, size, self._peers.epoch_to_write) as writer:
             for block in parts:
                 writer.write(block.offset, self.read(block, buffer))
-                working()
+                advancing(writer.rate, size - block.offset - block.size)
             writer.finish()
 
     def __enter__(self) -> Self:

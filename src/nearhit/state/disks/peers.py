@@ -64,6 +64,11 @@ class Session:
         while isinstance(reply := self._reply(), Working):
             advancing(reply.rate, 0)
 
+    def restore(self, restore: protocol.Restore, advancing: Advancing) -> None:
+        self._request(restore, STALL_SECONDS + sync_seconds(sum(e.size for e in restore.extents)))
+        while isinstance(reply := self._reply(), Working):
+            advancing(reply.rate, reply.left)
+
     def _request(self, operation: Operation, seconds: float) -> None:
         self._connection.settimeout(seconds)
         protocol.send(self._connection, protocol.Request(*self._heading, operation))

@@ -186,7 +186,9 @@ class Working(_Message, frozen=True):
     """Sent as a long operation progresses, so that only a stalled one times out."""
 
     rate: float = 0.0
-    """During a `Put`: the bytes a second at which the disk takes the pack."""
+    """During a `Put` or a `Restore`: the bytes a second at which the disk takes the pack."""
+    left: int = 0
+    """During a `Restore`: the bytes that are still to be written."""
 
 
 class Done(_Message, frozen=True):

@@ -5,7 +5,6 @@ import shutil
 import threading
 import time
 from collections.abc import Iterator
-from functools import partial
 from pathlib import Path
 
 from nearhit.cluster.handle import Cluster
@@ -165,9 +164,11 @@ class StateService:
             yield from restore.sources
             yield from shared_stores(folder, peers.run)
 
-        working = partial(protocol.send, connection, Working())
+        def advancing(rate: float, left: int) -> None:
+            protocol.send(connection, Working(rate, left))
+
         with Gatherer(peers, restore.pack, sources(), trickle=not restore.hand_off) as gatherer:
-            gatherer.copy_to(target, restore.extents, working, unless_intact=restore.hand_off)
+            gatherer.copy_to(target, restore.extents, advancing, unless_intact=restore.hand_off)
 
 
 def _take(

@@ -5,7 +5,7 @@ comes back with an empty or an old disk counts for nothing that it has lost.
 """
 
 from collections import Counter
-from collections.abc import Callable, Iterator, Set
+from collections.abc import Callable, Collection, Iterator, Set
 from contextlib import suppress
 from functools import cache
 from pathlib import Path
@@ -15,15 +15,20 @@ from nearhit.errors import NearhitError
 from nearhit.parallel import parallel_map
 from nearhit.state.disks import protocol
 from nearhit.state.disks.gather import Gatherer, Source
-from nearhit.state.disks.peers import FAN_OUT, STALL_SECONDS, Peers, cause, sync_seconds
+from nearhit.state.disks.peers import FAN_OUT, Peers, cause
 from nearhit.state.disks.protocol import Disk
 from nearhit.state.disks.store import PackStore, handoff_store, node_stores, shared_stores
 from nearhit.state.errors import FewerCopies, SaveDelayed, StateLost
-from nearhit.state.packs import EXTENT_SIZE, Extent, aligned_buffer, blocks, checksum
+from nearhit.state.packs import EXTENT_SIZE, Advancing, Extent, aligned_buffer, blocks, checksum
 from nearhit.state.records import Manifest, PackContents, Saved, decode
+from nearhit.state.saves.disk_rates import DiskRates
 from nearhit.state.saves.placement import Placement
 from nearhit.state.steps import reached
 from nearhit.wire import WireError
+
+
+class _TooSlow(OSError):
+    """Ends the restoring of a copy that had better go to another disk."""
 
 
 def lost(iteration: int, what: list[str]) -> StateLost:
@@ -39,7 +44,10 @@ def lost(iteration: int, what: list[str]) -> StateLost:
 
 @waits.on(waits.PEER)
 class Copies:
-    """The copies on the disks of one `placement`, which are listed once, when first needed."""
+    """The copies on the disks of one `placement`, which are listed once, when first needed.
+
+    New copies go round the disks that are known to be `slow`, and those that prove so.
+    """
 
     def __init__(
         self,
@@ -47,7 +55,9 @@ class Copies:
         placement: Placement,
         folder: Path | None,
         local: PackStore | None = None,
+        slow: Collection[str] = (),
     ) -> None:
+        self._slow, self._rates = set(slow), DiskRates()
         self._peers = peers
         self._placement = placement
         self._folder = folder
@@ -200,10 +210,27 @@ class Copies:
         silent = {d.node: "it doesn't answer" for d in placement.disks if d.id not in answered}
         problems: dict[str, str] = {}
 
-        def copy_to(disk: Disk) -> bool:
+        def choose(but: Collection[str]) -> list[Disk]:
+            refusing = self._refusing.copy() if placement.enough(good) else ()
+            return placement.choose(origin, good, {*problems, *silent, *refusing, *but})
+
+        def stand_ins(slow: Collection[str]) -> list[Disk]:
+            return more if placement.enough(good + (more := choose(slow))) else []
+
+        def copy_to(disk: Disk, goes_round: bool = False) -> bool:
             """False if the disk has not answered."""
+
+            def advancing(rate: float, left: int) -> None:
+                self._rates.note(node := disk.node, rate)
+                is_slow = self._rates.is_slow(node, left) or self._rates.is_suspect(node, left)
+                if goes_round and is_slow and stand_ins({*self._slow, node}):
+                    raise _TooSlow
+
             try:
-                self._restore(contents, disk, good)
+                self._restore(contents, disk, good, advancing=advancing)
+            except _TooSlow:
+                self._slow.add(disk.node)
+                return True
             except OSError as error:
                 problems[disk.node] = cause(error)
                 self._refusing.add(disk.node)
@@ -217,10 +244,10 @@ class Copies:
         makers = [disk for disk in good if disk.node in contents.tiles[0].holders[:1]]
         origin = [*makers, *good, placement.disks[hash(contents.pack) % len(placement.disks)]][0]
         while True:
-            passed_by = self._refusing.copy() if placement.enough(good) else ()
-            if not (more := placement.choose(origin, good, {*problems, *silent, *passed_by})):
+            fast = stand_ins(self._slow.copy())
+            if not (more := fast or ([] if placement.enough(good) else choose(()))):
                 break
-            if not copy_to(more[0]) and placement.enough(good):
+            if not copy_to(more[0], goes_round=bool(fast)) and placement.enough(good):
                 break  # a silent rack is worth one wait each time, not one for each of its disks
         if placement.enough(good):
             return None
@@ -241,10 +268,12 @@ class Copies:
         disk: Disk,
         good: list[Disk] | None = None,
         hand_off: bool = False,
+        advancing: Advancing = lambda *_: None,
     ) -> None:
         sources = [
             d for d in dict.fromkeys((good or []) + self.holders(contents.pack)) if d != disk
         ]
+        sources.sort(key=lambda source: source.node in self._slow)
         restore = protocol.Restore(contents.pack, contents.extents(), sources, hand_off)
-        size = sum(tile.size for tile in contents.tiles)
-        self._peers.call(disk, restore, STALL_SECONDS + sync_seconds(size))
+        with self._peers.session(disk) as session:
+            session.restore(restore, advancing)

@@ -3,6 +3,8 @@
 See journal/decisions/saving/going-round-a-slow-disk.md.
 """
 
+from functools import cache
+
 from nearhit.clock import awake
 
 _SLOWER = 10
@@ -39,6 +41,11 @@ class DiskRates:
         least = min(max(rates.values(), default=0) / _SLOWER, _SLOW_RATE, size / _BEARABLE_SECONDS)
         return rates.get(node, least) < least
 
+    def is_suspect(self, node: str, size: int) -> bool:
+        """Whether another disk is worth a try, since none has been timed to compare this with."""
+        least = min(_SLOW_RATE, size / _BEARABLE_SECONDS)
+        return self._rates.keys() == {node} and self._rates[node] < least
+
     def go_round(self, node: str) -> None:
         self._dates = self._dates | {node: awake()}
 
@@ -49,3 +56,9 @@ class DiskRates:
     def lately_slow(self) -> list[str]:
         since = awake() - _REMEMBERED_SECONDS
         return [node for node, date in self._dates.items() if date > since]
+
+
+@cache
+def rates_known_to(data_dir: str, run: str) -> DiskRates:
+    """What that folder's node has seen of the disks in all of a run's epochs, in this process."""
+    return DiskRates()

@@ -49,7 +49,7 @@ from nearhit.state.records import (
 )
 from nearhit.state.saves.copies import Copies, lost
 from nearhit.state.saves.departed import DepartedNodes
-from nearhit.state.saves.disk_rates import SLOW, DiskRates
+from nearhit.state.saves.disk_rates import SLOW, rates_known_to
 from nearhit.state.saves.loading import Loading
 from nearhit.state.saves.own_disk import OwnDisk
 from nearhit.state.saves.placement import Placement, disk_of, disk_states, live_disks
@@ -118,7 +118,7 @@ class Saver:
         self._placement = Placement(map(disk_of, team), self.copies)
         self._departed = DepartedNodes(cluster, record.run)
         self._failures: Counter[str] = Counter()
-        self._rates = DiskRates()
+        self._rates = rates_known_to(me.data_dir, record.run)
         self._waits: list[str] = []
         self._committing = threading.Lock()  # keeps collection away from a running repair
         self._repair_failed = False
@@ -174,6 +174,11 @@ class Saver:
     def slow_disks(self) -> list[str]:
         """The nodes whose disks this one's packs have lately gone round."""
         return self._rates.lately_slow
+
+    def go_round(self, nodes: Collection[str]) -> None:
+        """Other nodes have found the disks of these slow."""
+        for node in set(nodes).difference(self.slow_disks):
+            self._rates.go_round(node)
 
     def reserve_snapshots(self) -> np.ndarray:
         """The memory in which tiles will be staged, for the caller to touch before any save."""
@@ -326,7 +331,8 @@ class Saver:
     def repair(self, manifest: Manifest, verify: bool = True) -> None:
         """Restore the missing copies of the last save, and with `verify` the damaged ones.
 
-        Commits wait meanwhile. If one got in first, only the tiles that it kept are looked at.
+        Commits wait meanwhile, so the reading of slow disks is left to `scrub`. If a commit got in
+        first, only the tiles that it kept are looked at.
         Earlier epochs' unfinished saves are deleted, since no room is planned for them.
         """
         with self._committing, self._waiting("second copies of the last save"):
@@ -337,8 +343,11 @@ class Saver:
                 self._copies(refresh=True).ensure(packs, verify=False)
             with suppress(RegistryUnavailable):
                 self._collect(0, packs, self._ledger.findings(self._run))
-            with suppress(FewerCopies):  # the guard says so, and keeps trying
-                self._copies().ensure(packs, verify=verify)
+            listed, slow = self._copies(), set(self.slow_disks)
+            waiting = [c for c in packs if slow & {disk.node for disk in listed.holders(c.pack)}]
+            for some, reads in ([c for c in packs if c not in waiting], verify), (waiting, False):
+                with suppress(FewerCopies):  # the guard says so, and keeps trying
+                    listed.ensure(some, verify=reads)
             self._repair_failed = False
             self._reached("repair.finished", manifest.iteration)
 
@@ -540,7 +549,7 @@ class Saver:
         if refresh:
             self._refresh_placement()
         local = self._store if self._has_own_disk else None
-        return Copies(self._peers, self._placement, self._cluster.folder, local)
+        return Copies(self._peers, self._placement, self._cluster.folder, local, self.slow_disks)
 
     def _refresh_placement(self, max_age: float = 0.0) -> None:
         """Not part of an ordinary `secure`, so a save's load on the registry is the leader's."""
