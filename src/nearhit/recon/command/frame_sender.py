@@ -105,7 +105,7 @@ def main() -> None:
     order = msgspec.json.decode(sys.stdin.buffer.readline(), type=_Order)
     threading.Thread(target=lambda: (os.read(0, 1), os._exit(0))).start()
     keep_freed_arrays()
-    # More would take the cores from the screening, which the whole job waits for.
+    os.nice(19)  # the whole job waits for the screening
     packing = threading.Semaphore(max(thread_count() // 2, 1))
     try:
         scan = open_any(order.offer.source)

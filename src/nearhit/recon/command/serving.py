@@ -82,7 +82,8 @@ class Relay(Answerer[RunReport]):
                     self._own(draft).layout()
             case asked.Write(draft, y0, z0):
                 with self._working:
-                    self._writer(draft).write(writing.Block(y0, z0, unpack_voxels(payload)))
+                    values = unpack_voxels(payload).swapaxes(0, 1)
+                    self._writer(draft).write(writing.Block(y0, z0, values))
                 self._blocks.add((*_key(draft), y0, z0))
             case asked.Commit(draft, cuts, blocks):
                 writer = self._writer(draft)

@@ -1,6 +1,6 @@
 """Arrays in fewer bytes, for the link between a command and its nodes.
 
-Each value's bits are taken as an integer, less the one before it in its line. The small differences
+Each value's bits are taken as an integer, less those in the line before. The small differences
 are split into planes of their first, second, ... bytes, and Zstandard codes each plane.
 journal/decisions/job/the-commands-link.md compares other ways.
 """
@@ -12,8 +12,9 @@ import msgspec
 import numpy as np
 import zstandard
 
-_CENTRE = b"\x80"
-"""Added to each byte of a difference, so that a small one's high bytes don't depend on its sign."""
+from nearhit.recon.job import _byte_planes
+from nearhit.scans.volumes.writing import page_aligned
+
 _FEW_MATCHES = zstandard.ZstdCompressionParameters(
     strategy=zstandard.STRATEGY_FAST, min_match=7, hash_log=6, window_log=17
 )
@@ -53,30 +54,32 @@ def pack_voxels(values: np.ndarray, step: float) -> bytes:
 
 def unpack_voxels(packed: bytes | bytearray) -> np.ndarray:
     values, *step = unpack(packed)
-    return np.multiply(values, step[0], dtype=np.float32) if step else values
+    if step:
+        return np.multiply(values, step[0], page_aligned(values.shape, "f4"), dtype=np.float32)
+    return values
 
 
 def _pack(values: np.ndarray) -> _Packed:
-    bits = values.view(f"u{values.itemsize}")
-    steps = np.empty(bits.shape, bits.dtype)
-    steps[..., :1] = bits[..., :1]
-    np.subtract(bits[..., 1:], bits[..., :-1], out=steps[..., 1:])
-    steps += int.from_bytes(_CENTRE * steps.itemsize)
-    coder, planes = zstandard.ZstdCompressor(compression_params=_FEW_MATCHES), []
-    for byte in range(steps.itemsize):
-        if byte:
-            steps >>= 8
-        planes.append(memoryview(coder.compress(steps.astype(np.uint8).data)))
-    return _Packed(values.dtype.str, values.shape, planes)
+    lines = _bytes_of(np.require(values, requirements=["C", "A"]))
+    planes = np.empty((values.itemsize, *lines.shape[:2]), np.uint8)
+    _byte_planes.split(lines, planes)
+    coder = zstandard.ZstdCompressor(compression_params=_FEW_MATCHES)
+    coded = [memoryview(coder.compress(plane.data)) for plane in planes]
+    return _Packed(values.dtype.str, values.shape, coded)
 
 
 def _unpack(packed: _Packed) -> np.ndarray:
+    lines = _bytes_of(values := page_aligned(packed.shape, packed.dtype))
+    planes = np.empty((values.itemsize, *lines.shape[:2]), np.uint8)
     decoder = zstandard.ZstdDecompressor()
-    planes = (np.frombuffer(decoder.decompress(plane), np.uint8) for plane in packed.planes[::-1])
-    bits = next(planes).astype(f"u{len(packed.planes)}")
-    for plane in planes:
-        bits <<= 8
-        bits |= plane
-    bits -= int.from_bytes(_CENTRE * bits.itemsize)
-    lines = bits.reshape(packed.shape)
-    return np.add.accumulate(lines, axis=-1, dtype=bits.dtype, out=lines).view(packed.dtype)
+    for coded, plane in zip(packed.planes, planes, strict=True):
+        if decoder.stream_reader(coded).readinto(plane.data) != plane.size:
+            raise ValueError("a packed array is cut short")
+    _byte_planes.join(lines, planes)
+    return values
+
+
+def _bytes_of(values: np.ndarray) -> np.ndarray:
+    """As `[line, value, byte]`."""
+    *outer, width = values.shape
+    return values.reshape(-1).view(np.uint8).reshape(math.prod(outer), width, values.itemsize)

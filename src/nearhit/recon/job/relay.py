@@ -50,12 +50,13 @@ class RelayedWriter:
 
     def write(self, block: writing.Block) -> None:
         request = asked.Write(self._draft, block.y0, block.z0)
-        payload = pack_voxels(block.values, self._step)
+        payload = pack_voxels(block.values.swapaxes(0, 1), self._step)
         self.served_by.add(self._commands.ask(request, payload).command)
         self._blocks.append((block.y0, block.z0))
 
     def commit(self, cuts: Sequence[int]) -> None:
-        request, self._blocks = asked.Commit(self._draft, list(cuts), self._blocks), []
+        blocks = [(y0, z0) for y0, z0 in self._blocks.copy() if cuts[0] <= y0 < cuts[-1]]
+        request = asked.Commit(self._draft, list(cuts), blocks)
         self.served_by.add(self._commands.ask(request).command)
 
 

@@ -49,7 +49,7 @@ class CheckDraft(msgspec.Struct, tag=True):
 
 
 class Write(msgspec.Struct, tag=True):
-    """The payload is a block."""
+    """The payload is a block as `[z, y, x]`, which can be written as it is."""
 
     draft: Draft
     y0: int

@@ -1,6 +1,7 @@
 """Delivering a node's rows of a finished volume, band by band, for a job or for `nearhit.solve`."""
 
 from collections.abc import Iterator, Sequence
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
 from functools import partial
 from itertools import pairwise
@@ -27,7 +28,7 @@ _COMMIT_SECONDS = 1.0
 
 
 class BlockSink(Protocol):
-    """Takes blocks from any thread, and in any order."""
+    """Takes blocks from any thread and in any order, also while it commits other rows."""
 
     @property
     def connections(self) -> int:
@@ -84,18 +85,21 @@ class Rows:
                 values = self._levels.added_to(values, rows, slices, self._columns)
             sink.write(writing.Block(y0, ends[0], values))
 
-        for span in _without(range(first, first + length(self.place)), committed):
-            # Bands end on multiples of a power of two, to hold whole rows of a Zarr pyramid.
-            cuts, since = [span.start], awake()
-            for start, stop in pairwise(_cuts(span, 2 ** (most.bit_length() - 1))):
-                depth = together * max(block_bytes // (4 * width * (stop - start) * together), 1)
-                with self._stored(shifted(slice(start, stop), -first)) as stored:
-                    blocks = pairwise(_cuts(slab, depth))
-                    parallel_map(partial(write_block, start, stored), blocks, threads)
-                cuts.append(stop)
-                if stop == span.stop or (is_relayed and awake() - since > _COMMIT_SECONDS):
-                    sink.commit(cuts)
-                    cuts, since = [stop], awake()
+        with ThreadPoolExecutor(1, "commit") as beside:  # the link stays busy while a disk syncs
+            for span in _without(range(first, first + length(self.place)), committed):
+                # Bands end on multiples of a power of two, to hold whole rows of a Zarr pyramid.
+                cuts, since, commits = [span.start], awake(), []
+                for start, stop in pairwise(_cuts(span, 2 ** (most.bit_length() - 1))):
+                    depth = max(block_bytes // (4 * width * (stop - start) * together), 1)
+                    with self._stored(shifted(slice(start, stop), -first)) as stored:
+                        blocks = pairwise(_cuts(slab, together * depth))
+                        parallel_map(partial(write_block, start, stored), blocks, threads)
+                    cuts.append(stop)
+                    if stop == span.stop or (is_relayed and awake() - since > _COMMIT_SECONDS):
+                        commits.append(beside.submit(sink.commit, cuts))
+                        cuts, since = [stop], awake()
+                for commit in commits:
+                    commit.result()
 
     @contextmanager
     def _stored(self, band: slice) -> Iterator[np.ndarray]:

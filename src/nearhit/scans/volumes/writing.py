@@ -62,7 +62,7 @@ class Writer:
         self._spec, self._offset, self._levels = layout.spec, layout.offset, _levels(layout.spec)
         self._slab = range(*layout.spec.slab or layout.spec.shape[:1])
         self._unsynced: set[Path] = set()
-        self._committing = threading.Lock()
+        self._committing, self._syncs_begun = threading.Lock(), 0
         self._failure: OSError | None = None
         # Writes of both kinds wait for each other, so nearly all must be able to go direct.
         lines_fit = 4 * layout.spec.shape[2] % 512 == 0 and layout.offset % _PAGE == 0
@@ -76,9 +76,10 @@ class Writer:
         inside = 0 <= y0 <= height - rows and self._slab.start <= z0 <= self._slab.stop - count
         if not inside or values.shape[2] != width:
             raise ValueError(f"{values.shape} at y = {y0}, z = {z0} don't fit {self._spec.shape}")
-        voxels = _aligned((count, rows, width)).swapaxes(0, 1)
-        voxels[...] = values
-        part = pyramid.Rows(y0, z0, voxels)
+        slices = values.swapaxes(0, 1)
+        if slices.dtype != "<f4" or not slices.flags.c_contiguous or slices.ctypes.data % _PAGE:
+            (slices := page_aligned(slices.shape, "<f4"))[...] = values.swapaxes(0, 1)
+        part = pyramid.Rows(y0, z0, slices.swapaxes(0, 1))
         with explained(self._spec):
             for level in range(len(self._levels)):
                 part = pyramid.halve(part, self._levels[level - 1]) if level else part
@@ -89,18 +90,21 @@ class Writer:
     def commit(self, cuts: Sequence[int]) -> None:
         """Put on disk the rows that this writer has written, in blocks that end at `cuts`.
 
-        A file is synced only if it has changed since, because a command commits for every node.
+        A command commits for every node, so all that wait meanwhile share the next sync.
         """
+        syncs_before = self._syncs_begun
         with explained(self._spec), self._committing:
             if self._failure:  # the system reports a lost write once, and it may be any node's
                 raise self._failure
-            paths = list(self._unsynced.copy())
-            self._unsynced.difference_update(paths)
-            try:
-                in_threads(_sync, paths)
-            except OSError as error:
-                self._failure = error
-                raise
+            if self._syncs_begun == syncs_before:
+                self._syncs_begun += 1
+                paths = list(self._unsynced.copy())
+                self._unsynced.difference_update(paths)
+                try:
+                    in_threads(_sync, paths)
+                except OSError as error:
+                    self._failure = error
+                    raise
             for start, stop in pairwise(cuts):
                 (self._draft.written / f"{start}-{stop}").touch()
 
@@ -192,9 +196,11 @@ def finish(draft: Draft, is_doubtful: bool = False) -> str:
     return path
 
 
-def _aligned(shape: tuple[int, ...]) -> np.ndarray:
-    memory = np.empty(4 * math.prod(shape) + _PAGE, np.uint8)
-    return memory[-memory.ctypes.data % _PAGE :][: 4 * math.prod(shape)].view("<f4").reshape(shape)
+def page_aligned(shape: tuple[int, ...], dtype: str) -> np.ndarray:
+    """An empty array that direct I/O accepts."""
+    size = np.dtype(dtype).itemsize * math.prod(shape)
+    memory = np.empty(size + _PAGE, np.uint8)
+    return memory[-memory.ctypes.data % _PAGE :][:size].view(dtype).reshape(shape)
 
 
 @contextmanager
