@@ -257,6 +257,16 @@ def test_squeezed_codes_come_back_as_they_were_or_not_at_all(bits):
 
 
 @pytest.mark.parametrize("bits", STEPPED_WIDTHS)
+def test_arrays_that_were_squeezed_with_their_ends_can_be_joined_in_any_order(bits):
+    arrays = np.random.default_rng(0).integers(3, size=(6, code_bytes(128, bits)), dtype=np.uint8)
+    arrays[:, :2] = np.array([0, 0, 7, 7, 0, 9])[:, None]  # heads that repeat, or are zero
+    parts = np.split(squeeze(list(arrays), bits, ends := np.zeros(6, np.int64)), ends[:-1])
+    order = [3, 0, 5, 1, 2]
+    spread(np.concatenate([parts[n] for n in order]), arrived := np.empty_like(arrays[1:]), bits)
+    assert np.array_equal(arrived, arrays[order])
+
+
+@pytest.mark.parametrize("bits", STEPPED_WIDTHS)
 def test_any_bytes_can_be_squeezed_and_none_overrun_a_reader(bits):
     codes, rng = new_codes(40 * PIECE, bits), np.random.default_rng(0)
     for share in 0, 0.002, 0.02, 0.1, 0.5, 1:

@@ -96,7 +96,13 @@ def only_column(column):
         out[...] = 0
         out[column::64] = compact
 
-    return Packing(lambda parts: np.concatenate([p.ravel()[column::64] for p in parts]), spread)
+    def squeeze(parts, ends=None):
+        kept = [part.ravel()[column::64] for part in parts]
+        if ends is not None:
+            np.cumsum([*map(len, kept)], out=ends)
+        return np.concatenate(kept)
+
+    return Packing(squeeze, spread)
 
 
 @pytest.mark.parametrize(("size", "groups", "rows"), [(3, 1, 200), (7, 3, 400), (7, 2, 3)])
@@ -123,6 +129,26 @@ def test_packed_layers_travel_without_their_slack(size, groups, rows, monkeypatc
 
     packed, both = np.sum(exchanging(size, task), 0)
     assert packed < (both - packed) / 4
+
+
+def test_relays_pass_pieces_on_as_they_were_packed(monkeypatch):
+    monkeypatch.setenv(GROUPS_VARIABLE, "2")
+    plain, squeezed, spread_out = only_column(0), [], []
+    counting = Packing(
+        lambda parts, **ends: (
+            squeezed.extend(p.size for p in parts) or plain.squeeze(parts, **ends)
+        ),
+        lambda compact, out: spread_out.append(out.size) or plain.spread(compact, out),
+    )
+
+    def task(mesh, exchange):
+        spread = exchange.spread(9, split(12, 6), (64,), np.uint8)
+        with exchange.packed(counting, counting):
+            exchange.run(np.arange(9) % 6, spread, flip, spread)
+        mesh.barrier()
+
+    exchanging(6, task)
+    assert sum(squeezed) == sum(spread_out) == 2 * 9 * 12 * 64
 
 
 def test_a_node_has_one_connection_for_each_partner(monkeypatch):

@@ -1,6 +1,7 @@
 """Messages whose layers have slack, which need not travel.
 
 A packed message has two sizes, its head as it was, and then its pieces without their slack.
+A relay gets a `Parcel` instead, whose pieces it can pass on without unpacking them.
 """
 
 import struct
@@ -16,8 +17,9 @@ _SIZES = struct.Struct("<QQ")  # of the head, and of the pieces with their slack
 class Packing(NamedTuple):
     """How to take the slack out of any whole rows of a trip's layers, and how to put it back."""
 
-    squeeze: Callable[[Sequence[np.ndarray]], np.ndarray]
-    """Joins contiguous pieces, without their slack."""
+    squeeze: Callable[..., np.ndarray]
+    """Joins contiguous pieces, without their slack. It may be given `ends` to fill with where each
+    one's bytes end, and must then allow for those to be joined in any other order."""
     spread: Callable[[np.ndarray, np.ndarray], object]
     """Fills the second array, of bytes, from what `squeeze` gave."""
 
@@ -26,10 +28,34 @@ def packed(
     packing: Packing | None, head: np.ndarray, pieces: Sequence[np.ndarray]
 ) -> Sequence[np.ndarray]:
     """The parts of a message."""
-    if not packing:
-        return (head, *pieces) if head.size else pieces
-    sizes = _SIZES.pack(head.nbytes, sum([piece.nbytes for piece in pieces]))
-    return np.frombuffer(sizes + head.tobytes(), np.uint8), packing.squeeze(pieces)
+    size = sum([piece.nbytes for piece in pieces])
+    return passed_on(packing, head, size, [packing.squeeze(pieces)] if packing else pieces)
+
+
+def passed_on(
+    packing: Packing | None, head: np.ndarray, size: int, parts: Sequence[np.ndarray]
+) -> Sequence[np.ndarray]:
+    """The same, from `parts` that are packed already, and had this `size` before."""
+    if packing:
+        head = np.frombuffer(_SIZES.pack(head.nbytes, size) + head.tobytes(), np.uint8)
+    return (head, *parts) if head.size else parts
+
+
+def parcelled(packing: Packing | None, pieces: Sequence[np.ndarray]) -> Sequence[np.ndarray]:
+    """The parts of a `Parcel`."""
+    ends = np.cumsum([0, *(piece.nbytes for piece in pieces)], dtype=np.int64)
+    return (ends, packing.squeeze(pieces, ends=ends[1:])) if packing else (ends, *pieces)
+
+
+class Parcel:
+    """The bytes of so many packed pieces, after a list of where they begin and end."""
+
+    def __init__(self, message: np.ndarray, count: int) -> None:
+        self._ends = struct.unpack_from(f"{count + 1}q", message.data)
+        self._bytes = message[8 * (count + 1) :]
+
+    def pieces(self, first: int, stop: int) -> np.ndarray:
+        return self._bytes[self._ends[first] : self._ends[stop]]
 
 
 def unpacked(

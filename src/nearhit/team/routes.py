@@ -14,7 +14,7 @@ import numpy as np
 from numpy.typing import DTypeLike
 
 from nearhit.parallel import with_help
-from nearhit.team.mesh import Mesh, Tag
+from nearhit.team.mesh import Mesh
 from nearhit.team.packing import NO_HEAD, Packing, packed
 
 ROWS, ANSWER = "rows", "answer"
@@ -35,8 +35,12 @@ class Layout(NamedTuple):
         return self.spans[-1].stop, *self.tail
 
     @property
+    def row_bytes(self) -> int:
+        return math.prod(self.tail) * np.dtype(self.dtype).itemsize
+
+    @property
     def nbytes(self) -> int:
-        return math.prod(self.shape) * np.dtype(self.dtype).itemsize
+        return self.spans[-1].stop * self.row_bytes
 
 
 class Itinerary(NamedTuple):
@@ -51,14 +55,6 @@ class Itinerary(NamedTuple):
     answers_packing: Packing | None
     packers: Executor | None
     """The threads that help to pack and unpack, if any."""
-
-    def post_rows(
-        self, mesh: Mesh, peer: int, tag: Tag, head: np.ndarray, pieces: Sequence[np.ndarray]
-    ) -> Future[None]:
-        return mesh.post(peer, tag, *packed(self.rows_packing, head, pieces))
-
-    def post_answers(self, mesh: Mesh, peer: int, tag: Tag, *pieces: np.ndarray) -> Future[None]:
-        return mesh.post(peer, tag, *packed(self.answers_packing, NO_HEAD, pieces))
 
 
 class Arrivals(NamedTuple):
@@ -98,7 +94,7 @@ class DirectRoute:
         def post() -> None:
             for peer in peers:
                 pieces = [block[i] for _, block in blocks for i in trip.layers[peer]]
-                sent.append(trip.post_rows(mesh, peer, tag, head, pieces))
+                sent.append(mesh.post(peer, tag, *packed(trip.rows_packing, head, pieces)))
 
         with_help(post, trip.rows_packing and trip.packers, len(trip.layers) - bool(self._own))
         if not self._own:
@@ -108,7 +104,10 @@ class DirectRoute:
     def send_answer(self, layer: int, result: np.ndarray) -> tuple[list[Future[None]], Arrivals]:
         mesh, spans, tag = self._mesh, self._trip.answered.spans, (ANSWER, self._trip.call, layer)
         sent = [
-            self._trip.post_answers(mesh, peer, tag, result[spans[peer]]) for peer in self._order
+            mesh.post(
+                peer, tag, *packed(self._trip.answers_packing, NO_HEAD, [result[spans[peer]]])
+            )
+            for peer in self._order
         ]
         return sent, self.take(mesh.rank, ANSWER, layer, result[spans[mesh.rank]])
 

@@ -17,7 +17,7 @@ from nearhit.spans import length, shifted
 from nearhit.team.exchange import Work
 from nearhit.team.mesh import Mesh
 from nearhit.team.packing import Packing, unpacked
-from nearhit.team.relayed_route import ROWS_TO_RELAY, RelayedRoute
+from nearhit.team.relayed_route import RelayedRoute
 from nearhit.team.routes import ANSWER, ROWS, Arrivals, Block, DirectRoute, Itinerary, Layout, Route
 
 __all__ = ["Layout", "Trip", "Waves"]
@@ -94,15 +94,14 @@ class Trip:
     def take(self, peer: int, kind: str, number: int, message: np.ndarray) -> None:
         """Takes in a peer's message. It doesn't block."""
         plan = self._plan
-        packing = plan.rows_packing if kind in (ROWS, ROWS_TO_RELAY) else plan.answers_packing
+        packing = {ROWS: plan.rows_packing, ANSWER: plan.answers_packing}.get(kind)
 
         def keep() -> None:
             into = self._answers[number] if kind == ANSWER and self._is_direct else None
             whole = unpacked(packing, message, into)
             self.keep(self._route.take(peer, kind, number, whole))
 
-        # Other nodes wait for what a relay passes on, so that must not queue behind planes.
-        if packing and plan.packers and len(message) >= _LONG and kind in (ROWS, ANSWER):
+        if packing and plan.packers and len(message) >= _LONG:
             with self._changed:
                 if self._packed is not None:
                     return self._packed.append(keep)

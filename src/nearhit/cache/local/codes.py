@@ -30,6 +30,7 @@ _NO_TREND = None, None
 _NO_CODES = 0, None, None, None, _NO_TREND
 _SQUEEZED_SLACK = 256
 _FIRST = np.zeros(1, np.int32)
+_NO_ENDS = np.empty(0, np.int64)
 
 Port = object
 
@@ -55,13 +56,14 @@ def slots_of(chosen: np.ndarray, places: int) -> np.ndarray:
     return slots
 
 
-def squeeze(codes: Sequence[np.ndarray], bits: int) -> np.ndarray:
+def squeeze(codes: Sequence[np.ndarray], bits: int, ends: np.ndarray = _NO_ENDS) -> np.ndarray:
     """Contiguous arrays of pieces with room for one of the `STEPPED_WIDTHS`, joined in Rice's code.
 
     That takes little more than the integers' entropy, and at worst a fifth more than their room.
+    The int64 `ends` are told where each array's bytes end. Those may then be joined in any order.
     """
     out = np.empty(sum(each.nbytes for each in codes) * 5 // 4 + _SQUEEZED_SLACK, np.uint8)
-    return out[: _rice.squeeze(list(codes), out, bits)]
+    return out[: _rice.squeeze(list(codes), out, bits, ends)]
 
 
 def spread(squeezed: np.ndarray, out: np.ndarray, bits: int) -> None:

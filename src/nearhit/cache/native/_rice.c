@@ -154,12 +154,13 @@ INLINE int has_whole_pieces(const Py_buffer *codes, int bits) {
     return (bits == 8 || bits == 16) && codes->len % code_bytes(bits) == 0;
 }
 
-/* Joins a list of arrays of codes in `out`, and returns the bytes that they take there. */
+/* Joins a list of arrays of codes in `out`, and returns the bytes that they take there. If `ends`
+ * has room, it is told where each array ends, and none builds on the head before it. */
 static PyObject *squeeze(PyObject *self, PyObject *args) {
     PyObject *list;
-    Py_buffer BORROWED(out);
+    Py_buffer BORROWED(out), BORROWED(ends);
     int bits;
-    if (!PyArg_ParseTuple(args, "O!w*i", &PyList_Type, &list, &out, &bits)) return NULL;
+    if (!PyArg_ParseTuple(args, "O!w*iw*", &PyList_Type, &list, &out, &bits, &ends)) return NULL;
     Py_ssize_t count = PyList_Size(list), taken = 0;
     Py_buffer *parts = PyMem_Calloc(count + 1, sizeof(Py_buffer));
     if (!parts) return PyErr_NoMemory();
@@ -167,8 +168,11 @@ static PyObject *squeeze(PyObject *self, PyObject *args) {
     uint8_t *to = out.buf, *end = to + out.len;
     uint32_t head = 0;
     Py_BEGIN_ALLOW_THREADS
-    for (Py_ssize_t i = 0; i < taken && to; i++)
+    for (Py_ssize_t i = 0; i < taken && to; i++) {
+        if (8 * i < ends.len) head = UINT32_MAX;
         to = has_whole_pieces(parts + i, bits) ? write_pieces(to, end, parts + i, &head, bits) : NULL;
+        if (to && 8 * (i + 1) <= ends.len) ((Long *)ends.buf)[i] = to - (uint8_t *)out.buf;
+    }
     Py_END_ALLOW_THREADS
     for (Py_ssize_t i = 0; i < taken; i++) PyBuffer_Release(parts + i);
     PyMem_Free(parts);
