@@ -1,12 +1,13 @@
-"""How a job's time falls with its machines, and what the loss of one costs, on a running cluster.
+"""How a job's time falls with its nodes, and what a lost machine costs, on a running cluster.
 
-    nearhit node --cluster etcd://HOST:PORT --listen 0.0.0.0            on every machine
-    python -m benchmarks.many_machines etcd://HOST:PORT --nodes 256 1000 --lose-with 'COMMAND {}'
+    benchmarks/separate_machines.sh nodes 8 etcd://HOST:PORT FOLDER      on every machine
+    python -m benchmarks.many_machines etcd://HOST:PORT --nodes 256 1024 --lose-with 'COMMAND {}'
 
 All need the same NEARHIT_SECRET. The nodes generate the scan from a recipe, which must have the
 same path on all of them, and keep the volume. So no one machine's link or disk sets the pace.
-`--lose-with` is run halfway through one more job on the largest team, with a node's name for `{}`.
-Targets: 1,000 machines are twice as fast as 256, and a lost one costs at most 1.4 times.
+`--lose-with` is run halfway through one more job on the largest team, with a machine for `{}`.
+The volumes are named `nodes256`, `nodes1024` and `lost`, for `separate_machines.sh sketch`.
+Targets: 1,000 nodes are 2.5 times as fast as 256, and a lost machine costs at most 1.25 times.
 """
 
 import argparse
@@ -31,7 +32,8 @@ def run_job(cluster, arguments, nodes, lose_after=None):
     with tempfile.TemporaryDirectory() as folder:
         report = Path(folder, "run.json")
         line = [sys.executable, "-m", "nearhit", "recon", arguments.recipe, "--nodes", nodes]
-        line += ["--cluster", cluster.spec, "--out", "many-machines.h5", "--out-on-nodes"]
+        volume = "lost.h5" if lose_after else f"nodes{nodes}.h5"
+        line += ["--cluster", cluster.spec, "--out", volume, "--out-on-nodes"]
         line += ["--overwrite", "--report", report, "--lamino-angle", 20]
         line += ["--slices", json.loads(arguments.recipe.read_text())["slices"], *arguments.more]
         load, began = etcd_load(cluster.spec), time.monotonic()
@@ -39,7 +41,7 @@ def run_job(cluster, arguments, nodes, lose_after=None):
             try:
                 command.wait(lose_after)
             except subprocess.TimeoutExpired:
-                name = workers(cluster)[nodes // 2]
+                name = workers(cluster)[nodes // 2].agent[0]
                 subprocess.run([w.replace("{}", name) for w in arguments.lose_with], check=True)
         if command.returncode:
             sys.exit("the job failed")
@@ -57,13 +59,13 @@ def run_job(cluster, arguments, nodes, lose_after=None):
 
 
 def workers(cluster):
-    return [node.name for node in cluster.members() if node.up and not node.cache_only]
+    return [node for node in cluster.members() if node.up and not node.cache_only]
 
 
 def main():
     parser = argparse.ArgumentParser(description=__doc__.splitlines()[0])
     parser.add_argument("cluster", help="an etcd URL, or a shared folder")
-    parser.add_argument("--nodes", type=int, nargs="+", default=[256, 1000])
+    parser.add_argument("--nodes", type=int, nargs="+", default=[256, 1024])
     parser.add_argument("--recipe", type=Path, default=RECIPE)
     parser.add_argument("--lose-with", type=shlex.split, metavar="COMMAND")
     parser.add_argument("--more", type=shlex.split, default=[], help="more options for recon")

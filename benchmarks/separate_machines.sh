@@ -4,9 +4,10 @@
 #
 #   separate_machines.sh etcd HOST FOLDER               on one machine, HOST, which must not be lost
 #   separate_machines.sh node URL FOLDER                on every machine; URL is etcd://HOST:2379/NAME
+#   separate_machines.sh nodes COUNT URL FOLDER         or so many nodes of one core each
 #   separate_machines.sh late N URL FOLDER              a node that starts after a job's iteration N
 #   separate_machines.sh doomed N URL FOLDER            one that is then killed, and loses FOLDER
-#   separate_machines.sh recipe SIZE RESULTS            on every machine, or HOST makes all frames
+#   separate_machines.sh recipe SIZE RESULTS [SLICES]   on every machine, or HOST makes all frames
 #   separate_machines.sh job URL NODES SIZE RESULTS NAME [OPTION...]      on HOST
 #   separate_machines.sh scan SIZE FILE                 on HOST, or on any machine that is to see it
 #   separate_machines.sh slab URL NODES SIZE FILE OUT [OPTION...]         on HOST
@@ -44,6 +45,12 @@ etcd)
 node)
   exec python -m nearhit node --cluster "$2" --listen 0.0.0.0 --data-dir "$3" "${@:4}"
   ;;
+nodes)
+  for number in $(seq "$2"); do
+    "$0" node "$3" "$4/$number" --name "$(hostname -s)-$number" --cores 1 "${@:5}" &
+  done
+  wait
+  ;;
 late)
   python "$(dirname "$0")/state/timeline.py" "$3" --until "$2"
   exec "$0" node "${@:3}"
@@ -54,19 +61,20 @@ doomed)
   rm -rf "$4"
   ;;
 recipe)
-  echo "{\"phantom\": \"chip\", \"size\": $2, \"slices\": $2, \"tilt\": 20, \"seed\": 7}" >"$3/scan$2.json"
+  echo "{\"phantom\": \"chip\", \"size\": $2, \"slices\": ${4:-$2}, \"tilt\": 20, \"seed\": 7}" >"$3/scan$2.json"
   ;;
 scan)
   python -m nearhit simulate "$3" --size "$2" --slices $(($2 / 4)) --angles $(($2 * 1500 / 2048))
   ;;
 job)
-  timed "$2" "$3" "$5/$6.json" "$5/scan$4.json" --slices "$4" --out-on-nodes --out "$5/$6.h5" "${@:7}"
+  slices=$(grep -oP '"slices": \K\d+' "$5/scan$4.json")
+  timed "$2" "$3" "$5/$6.json" "$5/scan$4.json" --slices "$slices" --out-on-nodes --out "$5/$6.h5" "${@:7}"
   ;;
 slab)
   timed "$2" "$3" "$6.json" "$5" --slices $(($4 / 4)) --out "$6" "${@:7}"
   ;;
 sketch)
-  mapfile -t parts < <(find "$2/volumes" -name "$4_y*.h5")
+  mapfile -t parts < <(find "$2" -path '*/volumes/*' -name "$4_y*.h5")
   [ ${#parts[@]} = 0 ] || python "$(dirname "$0")/drift_in_place.py" sketch "$3/$4.npy" "${parts[@]}"
   rm -f "${parts[@]}"
   ;;

@@ -41,6 +41,18 @@ def test_nodes_that_share_machines_are_grouped_by_them_while_their_partners_stay
     assert counts == [125, 31, 31, 1]
 
 
+@pytest.mark.parametrize("lost", ["a node", "a node that a spare replaces", "a machine"])
+def test_groups_go_on_following_the_machines_after_a_loss(lost):
+    hosts = [f"machine {rank // 8}" for rank in range(512)]
+    hosts[104 : 112 if lost == "a machine" else 105] = ["another"] * ("spare" in lost)
+    size, count = len(hosts), group_count(len(hosts), len(set(hosts)))
+    views = [Groups(rank, size, count, hosts) for rank in range(size)]
+    assert all(len({hosts[rank] for rank in each} - {"another"}) == 1 for each in views[0].all)
+    for rank, view in enumerate(views):
+        assert len(view.partners) < 90
+        assert all(rank in views[peer].partners for peer in view.partners)
+
+
 def test_only_large_teams_or_small_messages_are_relayed():
     def relays(size, piece):
         return Groups(0, size, group_count(size)).should_relay(piece)

@@ -9,6 +9,8 @@ an owner: it collects the group's rows for that owner, and hands out the owner's
 
 import math
 import os
+from collections.abc import Sequence
+from itertools import pairwise
 
 from nearhit.errors import NearhitError
 from nearhit.parallel import split
@@ -36,11 +38,25 @@ def group_count(nodes: int, machines: int = 1) -> int:
     return machines if 1 < machines <= nodes / 2 and has_few_partners else math.isqrt(nodes)
 
 
-class Groups:
-    """One node's view of a team of `size` in `count` groups."""
+def _starts(hosts: Sequence[str]) -> list[int]:
+    """Where the machine changes. Under half a machine's nodes would have too much to relay."""
+    least, starts = math.ceil(len(hosts) / len(set(hosts)) / 2), [0]
+    for rank in range(1, len(hosts) - least + 1):
+        if hosts[rank] != hosts[rank - 1] and rank - starts[-1] >= least:
+            starts.append(rank)
+    return starts
 
-    def __init__(self, rank: int, size: int, count: int) -> None:
-        self.all = [range(part.start, part.stop) for part in split(size, count)]
+
+class Groups:
+    """One node's view of a team of `size` in `count` groups.
+
+    If there are as many `hosts`, which are given for each rank, the groups follow those.
+    """
+
+    def __init__(self, rank: int, size: int, count: int, hosts: Sequence[str] = ()) -> None:
+        is_by_machine = len(set(hosts)) == count
+        starts = _starts(hosts) if is_by_machine else [part.start for part in split(size, count)]
+        self.all = [range(*ends) for ends in pairwise([*starts, size])]
         self._size = size
         self._numbers = [number for number, group in enumerate(self.all) for _ in group]
         self.own = self.all[self._numbers[rank]]

@@ -48,7 +48,7 @@ class Mesh:
     """One worker's connections to the others of its epoch, which are named in order of rank.
 
     Its `silence` finds lost peers, with the help of `is_starved` and `is_serving`. Every worker
-    must have the same number of `groups`.
+    must have the same number of `groups`, and the same `hosts`.
     """
 
     def __init__(
@@ -58,11 +58,12 @@ class Mesh:
         is_starved: Callable[[int, float], bool] = lambda *_: False,
         is_serving: Callable[[int], bool] = lambda _: False,
         groups: int | None = None,
+        hosts: Sequence[str] = (),
     ) -> None:
         self.rank, self.size, self.names = rank, len(names), names
         self.peers = [peer for peer in range(self.size) if peer != rank]
         self.children = tree.children(rank, self.size)
-        self.groups = Groups(rank, self.size, groups or group_count(self.size))
+        self.groups = Groups(rank, self.size, groups or group_count(self.size), hosts)
         self.ended = threading.Event()
         self.ending: Ending | None = None
         self.unreached: set[str] = set()

@@ -117,7 +117,8 @@ def _mesh_of(cluster: Cluster, job: str, epoch: int, team: Team, listener: Liste
         return bool(answer and answer.serving and answer.epoch == epoch)
 
     rank = team.endpoints.index(listener.endpoint)
-    return Mesh(rank, [node.name for node in team.members], is_starved, is_serving, team.groups)
+    names, hosts = [node.name for node in team.members], [node.host for node in team.members]
+    return Mesh(rank, names, is_starved, is_serving, team.groups, hosts)
 
 
 def _step_out(node: Member, mesh: Mesh, listener: Listener, job_records: JobRecords) -> None:

@@ -270,7 +270,8 @@ class Epoch(BaseEpoch):
         cores, one_host = [each.cores for each in members], len({m.host for m in members}) == 1
         sockets_only = bool(os.environ.get(SOCKETS_ONLY_VARIABLE))  # as if the links were slow
         is_cached = prepared.spec.problem.tolerance is not None
-        is_fast = one_host or (is_cached and are_links_fast(self._mesh, max(cores)))
+        on_a_link = np.bincount(np.unique(self._hosts, return_inverse=True)[1], cores).max()
+        is_fast = one_host or (is_cached and are_links_fast(self._mesh, int(on_a_link)))
         hardware = Hardware(
             cores,
             one_host=one_host,
