@@ -14,6 +14,7 @@ _HOMES = {
     "connect": "nearhit.cache.client",
     "find_geometry": "nearhit.trials.search",
     "find_shifts": "nearhit.arrays.instrument",
+    "list_jobs": "nearhit.recon.command.listing",
     "open_state": "nearhit.jobs.own.state",
     "reconstruct": "nearhit.recon.api",
     "reconstruct_batch": "nearhit.recon.batch.api",

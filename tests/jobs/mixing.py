@@ -26,6 +26,10 @@ class Spec(msgspec.Struct):
     memory: int = 1 << 20
     hold: str = ""
     """While this file exists, the job waits in the iteration that it names."""
+    pause: float = 0.0
+    """Seconds that each iteration takes."""
+    log: str = ""
+    """The leader adds each iteration's number to this file."""
     kind: str = "tests.jobs.mixing:Mixing"
 
 
@@ -92,6 +96,7 @@ class Epoch(BaseEpoch):
     def __init__(self, seat, spec):
         super().__init__(seat, spec.iterations)
         self.iteration, self.last_iteration, self.hold = 0, spec.iterations, Path(spec.hold)
+        self.spec = spec
         self.pager = Pager(Path(self._node.data_dir, "scratch", seat.job), None)
         self.arrays = NodeArrays(self.pager, seat.mesh.size, seat.mesh.rank)
         self.constant, self.state = map(self.arrays.allocate, (CONSTANT, STATE))
@@ -116,6 +121,10 @@ class Epoch(BaseEpoch):
     def iterate(self, vote):
         stir(self.state, self.constant, self.total())
         self.iteration += 1
+        time.sleep(self.spec.pause)
+        if self.spec.log and self._leads:
+            with open(self.spec.log, "a") as log:
+                print(self.iteration, file=log)
         while self.hold.name == str(self.iteration) and self.hold.exists():
             self._mesh.check()
             time.sleep(0.01)

@@ -50,7 +50,7 @@ def test_the_last_resort(monkeypatch, nodes, venue, wanted):
         "w": {"life": "new", "disk": ""},
     }
     now = [replace(node, **changes[state]) for node, state in zip(team, nodes, strict=True)]
-    queue = SimpleNamespace(holds=lambda _: "private" not in venue)
+    queue = SimpleNamespace(ticket=lambda _: "private" not in venue)
     monkeypatch.setattr(absent_save, "Queue", lambda _: queue)
     monkeypatch.setattr(absent_save, "is_attended", lambda *_: venue != "no command")
     assert absent_save.last_resort(SimpleNamespace(members=lambda: now), "job", team) is wanted

@@ -1,9 +1,11 @@
 """The runtime queues, saves, recovers, lists and cancels a job that is no reconstruction."""
 
+import getpass
 import os
 import signal
 import subprocess
 import sys
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import msgspec
@@ -13,8 +15,10 @@ import nearhit
 from nearhit.cluster.launch import local
 from nearhit.jobs.client import submit
 from nearhit.jobs.kinds import UnknownKind
-from nearhit.jobs.queue.admission import Queue
+from nearhit.jobs.queue import endings
+from nearhit.jobs.queue.admission import Queue, Ticket
 from nearhit.jobs.records import Settings
+from nearhit.jobs.team import Team
 from nearhit.state.ledger import Ledger
 from tests.jobs.mixing import Report, Spec, expected
 from tests.recon.jobs import TILT, command, simulate, wait_for
@@ -89,7 +93,7 @@ def test_a_reconstruction_runs_beside_a_job_that_is_then_listed_and_cancelled(
     options = {"lamino_angle": TILT, "slices": 16, "iterations": 2, "cluster": cluster.spec}
     assert nearhit.reconstruct(scan, out=tmp_path / "v.h5", **options).volumes
     [row] = (row for row in nearhit_jobs("list", cluster.spec).splitlines() if FIRST in row)
-    assert row.split() == [FIRST, "running", "24/30", "20"]
+    assert row.split() == [FIRST, "running", "24/30", "20", "-", "normal", getpass.getuser()]
     assert "cancelled" in nearhit_jobs("cancel", cluster.spec, FIRST)
     assert not Ledger(cluster.registry, FIRST).read().needs_state
 
@@ -110,3 +114,51 @@ def test_the_runtime_imports_no_laminography():
     foreign = {"recon", "lamino", "scans", "engine", "backends", "checks", "stages"}
     assert "nearhit.jobs.kinds" in modules
     assert not [name for name in modules if name.startswith(tuple(f"nearhit.{f}" for f in foreign))]
+
+
+def test_a_job_that_is_suspended_twice_repeats_no_iteration(cluster, tmp_path):
+    (hold := tmp_path / "2").touch()
+    long = Spec(10**6, 600 << 20, pause=0.02, log=str(log := tmp_path / "log"))
+    leave(cluster, FIRST, long, lambda progress: progress.iteration)
+
+    def look(progress):
+        if progress.iteration:
+            seen.update((job.id, job.status, job.place) for job in nearhit.list_jobs(cluster.spec))
+            hold.unlink(missing_ok=True)
+
+    seen, stored = set(), msgspec.json.encode(Spec(3, 600 << 20, str(hold)))
+    for job in SECOND, "c" * 16:
+        assert submit.run(cluster, job, stored, Report, Settings(), look, "high").total == expected(
+            3
+        )
+        done = len(log.read_text().split())
+        wait_for(lambda: len(log.read_text().split()) > done, "it to go on")  # noqa: B023
+    made = [*map(int, log.read_text().split())]
+    assert made == [*range(1, len(made) + 1)] and (FIRST, "suspended", 1) in seen
+    team = Team.of(Ledger(cluster.registry, FIRST).read())
+    assert [(each.planned, each.reason) for each in team.recoveries] == [
+        (True, f"the job gave way to job {job}") for job in (SECOND, "c" * 16)
+    ]
+    assert not team.failures.losses
+
+
+def test_a_resting_command_is_woken_when_its_turn_comes(cluster, hold):
+    """Its watcher cancels the jobs ahead of it, after which it would not look for minutes."""
+    leave(cluster, FIRST, Spec(30, 600 << 20, str(hold)), lambda progress: progress.iteration)
+    ahead = [f"{number:016}" for number in range(40)]
+    for job in ahead:
+        Ledger(cluster.registry, job).create(msgspec.json.encode(Spec(1, 600 << 20)))
+        Queue(cluster).advance(Ticket(job, (), None, 3))
+
+    def clear_the_way(progress):
+        if progress.state == "queued":
+            notices.append(progress.notice)
+            for job in *ahead, FIRST:
+                endings.cancel(cluster, job)
+
+    notices = []
+    with ThreadPoolExecutor(1) as pool:
+        running = pool.submit(run, cluster, SECOND, Spec(3, 600 << 20), clear_the_way)
+        wait_for(running.done, "the command to end")
+    assert running.result().total == expected(3)
+    assert notices == ["queued, waiting for 40 jobs ahead to start"]

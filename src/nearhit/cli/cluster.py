@@ -81,16 +81,14 @@ def _nodes(count: int) -> str:
 
 def _jobs(cluster: "Cluster") -> list[dict[str, Any]]:
     """Progress is only what a leader last posted, so the ledger has the last word."""
-    from nearhit.jobs.queue.liveness import statuses
-    from nearhit.state.ledger import list_jobs
+    from nearhit.jobs.queue.liveness import standings
 
-    jobs, found = [], statuses(cluster)
-    for name, record in list_jobs(cluster.registry).items():
+    jobs = []
+    for name, (record, status, _, place) in standings(cluster).items():
         saved = record.saved_iteration
-        job = json.loads(cluster.registry.peek(f"progress/{name}") or "{}")
+        job = json.loads((not place and cluster.registry.peek(f"progress/{name}")) or "{}")
         job |= {"id": name, "saved_iteration": saved, "epoch": record.epoch}
         job["iteration"] = max(job.get("iteration") or 0, saved or 0)
-        status = found.get(name, record.status) if record.status == "running" else record.status
         if status != "running" or "state" not in job:
             job["state"] = status
         jobs.append(job)

@@ -18,44 +18,21 @@ _Through = Annotated[
     int | None, typer.Option(min=0, help="Counted in the solved slab.", show_default="the middle")
 ]
 _Job = Annotated[str, typer.Argument(help="The job's id.")]
+_COLUMNS = "JOB", "STATUS", "ITERATION", "SAVED", "PLACE", "PRIORITY", "OWNER", "OUTPUT"
+_ROW = "{:<17} {:<11} {:<10} {:<6} {:<6} {:<9} {:<10} {}"
 
 
 @app.command("list")
 def list_(cluster: _Place) -> None:
-    """Show each job with its state, its last save and its output."""
-    from nearhit.cluster.handle import Cluster
-    from nearhit.jobs.kinds import UnknownKind, load_job
-    from nearhit.jobs.queue.liveness import statuses
-    from nearhit.jobs.records import JobRecords
-    from nearhit.recon.job.run_report import RunReport
-    from nearhit.recon.worker.kind import Reconstruction
-    from nearhit.state.errors import UnknownJob
-    from nearhit.state.ledger import Ledger, list_jobs
+    """Show the running jobs, the queue in its order, and the jobs that have stopped."""
+    from nearhit.recon.command.listing import list_jobs
 
-    handle = Cluster.open(cluster)
-    found = statuses(handle)
-    print(f"{'JOB':<17} {'STATUS':<11} {'ITERATION':<10} {'SAVED':<6} OUTPUT")
-    for job, record in list_jobs(handle.registry).items():
-        try:
-            stored = load_job(Ledger(handle.registry, job))
-        except UnknownJob:
-            continue
-        except UnknownKind as error:
-            print(f"{job:<17} {found.get(job, record.status):<11} {error}")
-            continue
-        job_records = JobRecords(handle.registry, job)
-        progress, status = job_records.progress.peek(), found.get(job, record.status)
-        done = max(progress.iteration if progress else 0, record.saved_iteration or 0)
-        reached = f"{done}/{stored.iterations or '?'}"
-        saved = "-" if record.saved_iteration is None else record.saved_iteration
-        outputs = ", ".join(stored.outputs)
-        if isinstance(stored, Reconstruction) and status == "done":
-            report = job_records.report(record, RunReport).peek() or RunReport()
-            status = "doubtful" if report.doubts else status
-            outputs = (
-                ", ".join(report.volumes) if report.volumes and stored.spec.gathered else outputs
-            )
-        print(f"{job:<17} {status:<11} {reached:<10} {saved:<6} {outputs}")
+    print(_ROW.format(*_COLUMNS))
+    for job in list_jobs(cluster):
+        reached = f"{job.iteration}/{job.iterations or '?'}"
+        cells = job.id, job.status, reached, job.saved_iteration, job.place, job.priority, job.owner
+        outputs = job.notice or ", ".join(job.outputs)
+        print(_ROW.format(*("-" if cell in (None, "") else cell for cell in cells), outputs))
 
 
 @app.command()

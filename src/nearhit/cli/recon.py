@@ -14,6 +14,7 @@ from nearhit.cli.options.scan import INSTRUMENT, with_scan_options
 from nearhit.cli.trials import with_trials
 from nearhit.cluster.launch import stop_signal
 from nearhit.cluster.resources import machine_cores
+from nearhit.jobs.priority import Priority
 from nearhit.libc import keep_freed_arrays, limit_heaps
 from nearhit.recon.job.options import CacheMode, parse_axis, parse_weights
 from nearhit.scans.slab import parse_slices
@@ -154,6 +155,9 @@ def recon(
     ] = None,
     cluster: Annotated[
         str | None, _option(_NODES, "Run on a cluster that is already up.", metavar="DIR|URL")
+    ] = None,
+    priority: Annotated[
+        Priority | None, _option(_NODES, "In the queue of --cluster.", show_default="normal")
     ] = None,
     memory: Annotated[
         str | None, _option(_NODES, "Limit for each node; the rest goes to disk.", metavar="SIZE")

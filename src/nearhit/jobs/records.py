@@ -17,6 +17,8 @@ STUCK = "stuck"
 WAITING = "waiting for the recon command: the nodes cannot see its files as they were submitted"
 OWN_PROGRAM = "own program"
 """The state of a job that its user's program runs, and no worker."""
+BEFORE_ITERATING = ("starting", "reading", "loading")
+"""The states of an epoch that has made no iteration yet."""
 AWAITING_HOLDERS = "waiting for one of their nodes to return. If none can, pass --restart"
 
 

@@ -44,6 +44,7 @@ class Changes:
     def __init__(self) -> None:
         self.offer: Offer | None = None
         self.drain: Regrouping | None = None
+        self.suspension: Regrouping | None = None
         self._surplus: Regrouping | None = None
 
     def note_roster(self, team: Sequence[Member], roster: Mapping[str, Member]) -> None:
@@ -64,7 +65,8 @@ class Changes:
 
     def due(self, left: int, pace: float | None, save: float) -> Regrouping | None:
         """With `left` iterations to go, each of `pace` seconds, and saves of `save` seconds."""
-        if (leaving := self.drain or self._surplus) or pace is None or not (offer := self.offer):
+        leaving = self.drain or self.suspension or self._surplus
+        if leaving or pace is None or not (offer := self.offer):
             return leaving
         if left * pace * offer.gain <= _SECONDS + _SAVES * save + _ITERATIONS * pace:
             return None  # it stands, since the next comes only after a save

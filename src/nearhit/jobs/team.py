@@ -21,6 +21,10 @@ class Recovery(msgspec.Struct, omit_defaults=True):
     """The saved iteration that stayed out of reach, if an earlier release then started again."""
 
 
+def gave_way(to: str) -> str:
+    return f"the job gave way to job {to}"
+
+
 class Team(msgspec.Struct):
     """An epoch's nodes and their workers, in order of rank, and the recoveries that led to it."""
 
@@ -35,6 +39,8 @@ class Team(msgspec.Struct):
     failures: Failures = Failures()
     groups: int = 1
     """In how many the team exchanges its planes. The proposer decides, so that all agree."""
+    is_guest: bool = False
+    """Whether it runs in idle room, ahead of its turn, and so yields the cores to other jobs."""
     is_disbanded: bool = False
     """Whether it lost its members because the job's record went over to another save."""
 
@@ -55,6 +61,13 @@ class Team(msgspec.Struct):
     def failures_since_save(self) -> int:
         failures = (each for each in self.recoveries if not each.planned)
         return sum(each.iteration == self.recoveries[-1].iteration for each in failures)
+
+    def suspended(self, to: str) -> "Team | None":
+        """What is left of it while the job gives way `to` another. None if it has no members."""
+        if not (self.members or self.key):
+            return None
+        recoveries = [*self.recoveries, Recovery(0, gave_way(to), planned=True)]
+        return Team([], [], recoveries, self.left_out, failures=self.failures)
 
     def seats(self) -> dict[str, Endpoint]:
         return {node.name: seat for node, seat in zip(self.members, self.endpoints, strict=True)}

@@ -16,7 +16,7 @@ import msgspec
 from msgspec.structs import replace
 
 from nearhit.clock import awake
-from nearhit.cluster.registry.base import Race, Registry, RegistryUnavailable
+from nearhit.cluster.registry.base import Race, Record, Registry, RegistryUnavailable
 from nearhit.state import records
 from nearhit.state.errors import Fenced, SaveDelayed, UnknownJob
 from nearhit.state.records import JobRecord, Receipt, Saved, Status
@@ -69,8 +69,13 @@ def may_delete_parts(run: str, epoch: int, record: JobRecord | None) -> bool:
 
 
 def list_jobs(registry: Registry) -> dict[str, JobRecord]:
-    jobs = (key.removeprefix(_RECORDS) for key in registry.keys(_RECORDS))
-    return {job: record for job in jobs if (record := Ledger(registry, job).read())}
+    found = {key.removeprefix(_RECORDS): each for key, each in registry.get_all(_RECORDS).items()}
+    return {job: _decoded(job, stored) for job, stored in found.items()}
+
+
+def _decoded(job: str, stored: Record) -> JobRecord:
+    record = records.decode(stored.value, JobRecord, f"The record of job {job}")
+    return replace(record, version=stored.version)
 
 
 class Ledger:
@@ -86,10 +91,7 @@ class Ledger:
 
     def read(self) -> JobRecord | None:
         stored = self._registry.get(_RECORDS + self._job)
-        if stored is None:
-            return None
-        record = records.decode(stored.value, JobRecord, f"The record of job {self._job}")
-        return replace(record, version=stored.version)
+        return stored and _decoded(self._job, stored)
 
     def spec(self, record: JobRecord | None = None) -> bytes:
         """That of `record`'s run, or else of the present one."""

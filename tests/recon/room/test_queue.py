@@ -257,3 +257,24 @@ def test_a_failed_job_keeps_two_copies_as_its_holders_are_lost(up, scan, tmp_pat
         nodes.remove(lost)
         wait_for(lambda: all(len(holders(pack)) >= 2 for pack in packs), "second copies")
     assert available(cluster, job, record, nodes) == []
+
+
+def test_a_high_preview_suspends_a_job_whose_volume_stays_the_same(up, scan, tmp_path):
+    cluster, previews = up(ONE_JOB), []
+    (config := tmp_path / "urgent.toml").write_text('priority = "high"\n')
+
+    def preview(progress):
+        if progress.iteration and not previews:
+            options = {"config": config, "lamino_angle": TILT, "cluster": cluster.spec}
+            out = tmp_path / "preview.h5"
+            previews.append(
+                nearhit.reconstruct(scan, out=out, reconstruction_type="fbp", **options)
+            )
+
+    report = solve(cluster, scan, tmp_path / "v.h5", iterations=1500, progress=preview)
+    assert [each.reason for each in report.recoveries] == [
+        f"the job gave way to job {previews[0].job}"
+    ]
+    solved = read(tmp_path / "v.h5")
+    again = solve(cluster, scan, tmp_path / "v.h5", iterations=1500, priority="low", overwrite=True)
+    assert again.job == report.job and distance(solved, read(tmp_path / "v.h5")) < 1e-5

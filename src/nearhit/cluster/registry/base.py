@@ -53,6 +53,9 @@ class Registry(Protocol):
     def get(self, key: str) -> Record | None:
         """The latest durable value."""
 
+    def get_all(self, prefix: str) -> dict[str, Record]:
+        """Those of all swapped keys that start with `prefix`, in order. Each is read atomically."""
+
     def swap(self, key: str, version: int, value: bytes) -> bool:
         """Durably write `version + 1` if the key is at `version`; an absent key is at 0."""
 

@@ -97,6 +97,11 @@ class EtcdRegistry:
     def get(self, key: str) -> Record | None:
         return self._read(self._records, key)
 
+    def get_all(self, prefix: str) -> dict[str, Record]:
+        answer, _ = self._transact(success=[{"request_range": _span(self._records + prefix)}])
+        found = {_name(each, self._records): each for each in _found(answer)}
+        return {key: Record(int(f["version"]), self._value(key, f)) for key, f in found.items()}
+
     def swap(self, key: str, version: int, value: bytes) -> bool:
         path = self._records + key
         write = _put(path, seal(self._secret, key, value))

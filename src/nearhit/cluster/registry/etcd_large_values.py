@@ -35,6 +35,10 @@ class LargeValueRegistry(EtcdRegistry):
     def get(self, key: str) -> Record | None:
         return self._whole(key, self._records)
 
+    def get_all(self, prefix: str) -> dict[str, Record]:
+        found = super().get_all(prefix).items()
+        return {key: r for key, small in found if (r := self.get(key) if _large(small) else small)}
+
     def peek(self, key: str) -> bytes | None:
         record = self._whole(key, self._posts)
         return None if record is None else record.value

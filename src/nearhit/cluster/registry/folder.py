@@ -74,6 +74,9 @@ class FolderRegistry:
                 return Record(version, unseal(self._secret, key, sealed))
         return None
 
+    def get_all(self, prefix: str) -> dict[str, Record]:
+        return {key: record for key in self.keys(prefix) if (record := self.get(key))}
+
     def swap(self, key: str, version: int, value: bytes) -> bool:
         folder = self._records / _file_name(key)
         with self._operation():

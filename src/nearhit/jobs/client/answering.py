@@ -31,6 +31,8 @@ class Answerer(Generic[Report]):
         self.report_epoch = 0
         self.failing: messages.Failing | None = None
         self.is_stalled = False
+        self.called = threading.Event()
+        """Set whenever a process of the cluster connects."""
         self.own_failure = ""
         """Why this command must end, though the job goes on."""
 
@@ -41,6 +43,7 @@ class Answerer(Generic[Report]):
     def answer(self, link: Connection) -> None:
         if link.receive(str)[0] != self._job:
             return
+        self.called.set()
         with _beating(link, lambda: self.is_stalled) as busy:
             while True:
                 request, _ = link.receive(self.request_type)

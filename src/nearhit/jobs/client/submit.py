@@ -11,6 +11,7 @@ from nearhit.jobs.client import reaching
 from nearhit.jobs.client.answering import Answerer, Report
 from nearhit.jobs.client.watching import Watch
 from nearhit.jobs.kinds import parse_job
+from nearhit.jobs.priority import Priority
 from nearhit.jobs.queue import endings
 from nearhit.jobs.queue.admission import Ticket
 from nearhit.jobs.queue.room import solving_nodes
@@ -26,6 +27,7 @@ def run(
     report_type: type[Report],
     settings: Settings = Settings(),  # noqa: B008
     watcher: Watcher = lambda _: None,
+    priority: Priority | None = None,
 ) -> Report:
     """Begin or resume the job that has this id, and wait for its report.
 
@@ -41,7 +43,8 @@ def run(
         after = seen.run if seen and is_collected else ""
         record = job_records.ledger.create(stored, after, copies=settings.copies)
         most = min(settings.nodes or loaded.most_nodes, loaded.most_nodes)
-        ticket = Ticket(job, loaded.outputs, None, most, copies=copies_to_keep(None, record))
+        copies = copies_to_keep(None, record)
+        ticket = Ticket(job, loaded.outputs, None, most, copies=copies, priority=priority)
         orders = Orders(settings, (server.address,))
         watch = Watch(cluster, job, ticket, orders, answerer, watcher)
         watch.give_orders()

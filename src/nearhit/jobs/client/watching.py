@@ -18,7 +18,7 @@ from nearhit.errors import NearhitError
 from nearhit.jobs.client.answering import Answerer, Report
 from nearhit.jobs.client.stopping import hand_off_failed, order_stop, stop_job
 from nearhit.jobs.messages import ping
-from nearhit.jobs.queue import endings
+from nearhit.jobs.queue import endings, line
 from nearhit.jobs.queue.admission import Queue, Ticket
 from nearhit.jobs.queue.room import solving_nodes
 from nearhit.jobs.records import (
@@ -34,7 +34,7 @@ from nearhit.state.records import JobRecord
 _POLL = 0.01
 _SLOWEST_POLL = 0.5
 _CHECK_AFTER = 2.0
-_CHECK_QUEUE = 0.5
+_LONGEST_REST = 300.0
 _WORTH_A_NOTE = 30.0
 _CRASHES = 5
 _MOST_COMMANDS = 8
@@ -75,6 +75,7 @@ class Watch(Generic[Report]):
         self.started_at: float | None = None
         """When a leader was first heard from, on the monotonic clock."""
         self._queued = False
+        self._rests_until = 0.0
         self._trouble = ""
         """Why the registry takes no writes."""
 
@@ -101,8 +102,13 @@ class Watch(Generic[Report]):
             if self._job not in jobs.active(self._cluster):
                 jobs.activate(self._cluster, self._job)
             return
-        tickets = self._queue.advance(self._ticket)
-        self._queued = any(t.job == self._job and t.reservation is None for t in tickets)
+        self._note_place(self._queue.advance(self._ticket))
+
+    def _note_place(self, tickets: list[Ticket]) -> int:
+        """How many waiting jobs are ahead of this one."""
+        waiting = [ticket.job for ticket in line.waiting(tickets)]
+        self._queued = self._job in waiting
+        return waiting.index(self._job) if self._queued else 0
 
     def note_stall(self, is_stalled: bool) -> None:
         """Of this command's disk, so that the workers can turn to another command."""
@@ -149,10 +155,13 @@ class Watch(Generic[Report]):
                 raise self._handed_off(NearhitError(self._relay.own_failure))
             if should_stop():
                 return None
+            if self._rests():
+                began = time.monotonic()
+                continue
             with suppress(RegistryUnavailable):
                 if report := self._look():
                     return report
-            if awake() - self._checked_at > (_CHECK_QUEUE if self._queued else _CHECK_AFTER):
+            if self._queued or awake() - self._checked_at > _CHECK_AFTER:
                 self._check()
                 self._checked_at = awake()
             time.sleep(min(_POLL + (time.monotonic() - began) / 1000, _SLOWEST_POLL))
@@ -165,6 +174,15 @@ class Watch(Generic[Report]):
                 "Running the command again resumes the job."
             )
         )
+
+    def _rests(self) -> bool:
+        """Between two looks at the queue, until whoever gives the job its room calls."""
+        if not self._queued or awake() > self._rests_until or self._relay.called.is_set():
+            self._relay.called.clear()
+            self._rests_until = awake() + _SLOWEST_POLL
+            return False
+        self._relay.called.wait(_SLOWEST_POLL)
+        return True
 
     def _handed_off(self, failure: NearhitError) -> NearhitError:
         """A private cluster ends with the error, and the next may be on other machines."""
@@ -237,10 +255,11 @@ class Watch(Generic[Report]):
             if not self._queued:
                 self._job_records.probe.post(True)
             self._trouble = ""
-            self.start()  # a worker of the previous run can deactivate the job as this one starts
-            if self._queued:
-                self._wait_in_queue()
+            if self._ticket:
+                self._follow_the_queue()
             else:
+                self.start()  # a worker of the previous run can deactivate the job as it starts
+            if not self._queued:
                 self._check_workers()
                 self._mention_silence()
         except RegistryUnavailable as error:
@@ -269,18 +288,24 @@ class Watch(Generic[Report]):
         if last := self._relayed or self._posted:
             self._watcher(replace(last, **changes))
 
-    def _wait_in_queue(self) -> None:
-        """Say what the job waits for."""
-        parked = self._queue.parked()
-        waiting = [job for job in self._queue.waiting() if job not in parked]
-        if self._job in waiting:
-            ahead = waiting.index(self._job)
-            reason = self._queue.shortage
-            if ahead:
-                reason = f"{ahead} earlier job{'s' * (ahead > 1)} to start"
-            self._tell(state="queued", notice=f"queued, waiting for {reason}")
+    def _follow_the_queue(self) -> None:
+        """Say what a queued job waits for. The further back it is, the longer its command rests.
+
+        So all commands together look about five times a second, however many there are.
+        """
+        tickets = self._queue.tickets()
+        own = next((ticket for ticket in tickets if ticket.job == self._job), None)
+        if not (ahead := self._note_place(tickets)):
+            joining = self._ticket if not own or own.is_parked else None
+            ahead = self._note_place(self._queue.advance(joining))
+        if not self._queued:
+            self._heard_at = min(self._heard_at, awake())
+            return
+        reason = f"{ahead} job{'s' * (ahead > 1)} ahead to start" if ahead else self._queue.shortage
+        how = f"suspended for job {own.gives_way_to}" if own and own.gives_way_to else "queued"
+        self._tell(state="queued", notice=f"{how}, waiting for {reason}")
         if solving_nodes(self._cluster):
-            self._heard_at = awake()
+            self._rests_until = self._heard_at = awake() + min(1 + ahead**2 / 4, _LONGEST_REST)
 
     def _check_workers(self) -> None:
         cluster, nodes = self._cluster, solving_nodes(self._cluster)

@@ -104,7 +104,7 @@ def release(cluster: Cluster, job: str, run: str) -> None:
     if (record := Ledger(cluster.registry, job).read()) and record.needs_state:
         return  # the rest is a later run's by now
     jobs.deactivate(cluster, job)
-    Queue(cluster).advance()
+    Queue(cluster).advance(ended=job)
     JobRecords(cluster.registry, job).delete_working_records(run)
 
 

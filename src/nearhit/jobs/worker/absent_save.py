@@ -12,7 +12,7 @@ from nearhit.jobs.worker.election_steps import LastResort
 
 def last_resort(cluster: Cluster, job: str, team: list[Member]) -> LastResort:
     """`team` is that of the job's last epoch."""
-    if not Queue(cluster).holds(job):
+    if not Queue(cluster).ticket(job):
         return LastResort.STOP  # a private cluster gets no nodes back
     nodes = [node for node in cluster.members() if not node.cache_only]
     if not all(node.up for node in nodes):

@@ -41,6 +41,7 @@ _MOST_LOST = 8
 """So many dead nodes are tried at most, since each level of a canvass waits for silent ones."""
 _INVITATION_SECONDS = 0.5
 """How long a worker that has read of a large team waits to be told who is in it."""
+_ENDING_SECONDS = 0.1
 _SEAT_SECONDS = 5.0
 """How often a worker without an epoch checks that the others can look it up."""
 
@@ -68,6 +69,7 @@ class Elector:
         self._lives: set[str] = set()
         """Of the nodes that were up when this one last looked for a further save."""
         self._wanted: int | None = None
+        self._is_guest = False
         self._retrying: Future[None] | None = None
         self._seat = self._job_records.endpoint(name)
         self._seat.post(listener.endpoint)
@@ -112,6 +114,8 @@ class Elector:
                 return steps.Probed(self._canvass(epoch, list(workers), latest=False))
             case steps.ProbeAll(epoch, with_lost):
                 return self._probe_all(epoch, with_lost)
+            case steps.CheckSave() | steps.Propose() if self._gives_way():
+                time.sleep(_ENDING_SECONDS)
             case steps.CheckSave(record, reachable):
                 if not self._catches_up(record):
                     return self._check_save(record, reachable)
@@ -150,6 +154,14 @@ class Elector:
         found = self._canvass(epoch, nodes, latest=True)
         self._free = found[: len(up)]
         return steps.Probed(self._free, self._wanted, self._beat(), found[len(up) :])
+
+    def _gives_way(self) -> bool:
+        """Between two epochs, a job that is to be suspended frees its room, and this ends."""
+        ticket = (queue := Queue(self._cluster)).ticket(self._job)
+        self._is_guest = bool(ticket and ticket.is_guest)
+        if gives_way := bool(ticket and ticket.gives_way_to):
+            queue.suspend(self._job)
+        return gives_way
 
     def _beat(self) -> tuple[int, int] | None:
         progress = self._job_records.progress.peek()
@@ -253,6 +265,7 @@ class Elector:
         registry, replaced = self._cluster.registry, self._team.key
         machines = len({node.host for node in team.members})
         team = replace(team, groups=group_count(len(team.members), machines))
+        team = replace(team, is_guest=self._is_guest)
         if len(team.members) > MOST_IN_RECORD:
             team = replace(team, key=f"seats/{self._job}/teams/{os.urandom(8).hex()}")
             registry.post(team.key, msgspec.msgpack.encode(team))
@@ -285,7 +298,7 @@ class Elector:
             self._retrying = self._listener.start(retry(seats))
 
     def _fits_once_back(self) -> bool:
-        if not Queue(self._cluster).holds(self._job):
+        if not Queue(self._cluster).ticket(self._job):
             return False  # a private cluster gets no nodes back
         sizing, nodes = self._sizing(), [n for n in self._cluster.members() if not n.cache_only]
         team = team_for(sizing, nodes, min(self._most, self._wanted or self._most))

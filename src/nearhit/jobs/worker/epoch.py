@@ -18,7 +18,9 @@ from nearhit.cluster.registry.base import RegistryUnavailable
 from nearhit.errors import NearhitError
 from nearhit.jobs.kinds import Seat
 from nearhit.jobs.queue.admission import Queue
-from nearhit.jobs.records import WAITING, JobRecords, Orders, Progress, Settings
+from nearhit.jobs.records import BEFORE_ITERATING, WAITING, JobRecords, Orders, Progress, Settings
+from nearhit.jobs.regrouping import Regrouping
+from nearhit.jobs.team import gave_way
 from nearhit.jobs.worker import outside
 from nearhit.jobs.worker.link import Link
 from nearhit.jobs.worker.outside import Outside, Party
@@ -29,9 +31,11 @@ from nearhit.state.ledger import Ledger
 from nearhit.state.node_arrays import NodeArrays
 from nearhit.state.records import counts_as_saved
 from nearhit.state.saves.saver import Saver
+from nearhit.team.ending import Ending
 from nearhit.team.mesh import MeshBroken
 
 _BEAT = 0.2
+_BEATS_TO_A_LOOK = 2
 _RECENT = 10
 PARK_AFTER = 60.0
 """Seconds for which a solved job keeps its nodes while it lacks a command."""
@@ -220,7 +224,7 @@ class BaseEpoch(ABC):
     def _is_queued(self) -> bool:
         """A private cluster's job is not, since its nodes end with its command."""
         with suppress(RegistryUnavailable):
-            return Queue(self._cluster).holds(self._job)
+            return bool(Queue(self._cluster).ticket(self._job))
         return False
 
     def _vote(self, pace: Pace) -> list[float]:
@@ -294,6 +298,7 @@ class BaseEpoch(ABC):
                 if not self._link.registry_is_down:
                     self._on_beat()
                     self._look_for_drains()
+                    self._look_for_urgent_jobs()
             self._mesh.ended.wait(_BEAT)
 
     def _look_for_drains(self) -> None:
@@ -302,6 +307,17 @@ class BaseEpoch(ABC):
         is_saving = self._started and self._saving.was_busy_within(0)
         if (drain := self._changes.drain) and self._progress.awaits_command and not is_saving:
             self._mesh.end_with(drain.ending)
+
+    def _look_for_urgent_jobs(self) -> None:
+        """A team that has not iterated yet gives way at once, and one that has at a save."""
+        if self._progress.beat % _BEATS_TO_A_LOOK:
+            return
+        ticket, suspension = Queue(self._cluster).ticket(self._job), None
+        if ticket and ticket.gives_way_to:
+            suspension = Ending(gave_way(ticket.gives_way_to), planned=tuple(self._mesh.names))
+            if self._progress.state in BEFORE_ITERATING:
+                self._mesh.end_with(suspension)
+        self._changes.suspension = Regrouping(suspension) if suspension else None
 
     def _post(self, state: str | None = None) -> None:
         progress = self._progress

@@ -3,6 +3,7 @@
 import gc
 import logging
 import math
+import os
 import random
 import resource
 import sys
@@ -43,6 +44,7 @@ LEAVING = 10.0
 BETWEEN_STEPS = 120.0
 """The same for one step of an election, each of which has far shorter timeouts of its own."""
 _AFTER_THE_LEADER = 0.5, 2.0
+_NICEST = 19
 
 
 def serve(
@@ -69,6 +71,8 @@ def serve(
     while elected := elector.next_epoch(watch.note_step):
         record, team = elected.record, elected.team
         ready = ready if elector.stored is stored else None
+        if team.is_guest:
+            _yield_cores()
         lost_errors.begin_epoch()
         mesh = _mesh_of(cluster, job, record.epoch, team, listener)
         lost_errors.mesh, led = mesh, mesh.rank == 0
@@ -101,6 +105,13 @@ def serve(
         time.sleep(random.uniform(*_AFTER_THE_LEADER))
     Queue(cluster).advance()  # first, since deactivating ends this process
     jobs.deactivate(cluster, job)
+
+
+def _yield_cores() -> None:
+    """For good, since only root may take them back. New threads inherit it."""
+    for thread in os.listdir("/proc/self/task"):
+        with suppress(OSError):
+            os.setpriority(os.PRIO_PROCESS, int(thread), _NICEST)
 
 
 def _free_last_epoch() -> None:

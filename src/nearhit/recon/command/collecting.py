@@ -159,7 +159,7 @@ class _Collect(Run):
         super().__init__(cluster, found, options)
         assert found.record
         self._own, self._record, self._collector = own, found.record, collector
-        is_queued = found.record.status == "running" and Queue(cluster).holds(found.job)
+        is_queued = found.record.status == "running" and bool(Queue(cluster).ticket(found.job))
         is_queued &= not formats.is_due(cluster.registry, found.job)
         self._runs_alone, self._settings = is_queued and orders.runs_alone, orders.settings
 

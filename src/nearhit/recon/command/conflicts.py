@@ -1,6 +1,7 @@
 """Unfinished jobs that have one of a command's outputs."""
 
 import shlex
+from collections.abc import Set
 from contextlib import suppress
 
 from nearhit.cluster import data_folder, jobs
@@ -34,7 +35,7 @@ def check_conflicts(
     if orders and not orders.has_scan and has_a_command(cluster, own):
         raise NearhitError(f"`nearhit jobs collect` is waiting for job {own}; end that first")
     notices = []
-    for job, record in list_jobs(cluster.registry).items():
+    for job, record in jobs_that_may_write(cluster, _places(spec)).items():
         if job != own and record.needs_state:
             with suppress(UnknownJob):
                 notices.append(_check_job(cluster, asked, spec, job, record, restart))
@@ -62,7 +63,7 @@ def _check_job(
     ):
         return f"cancelled job {job}, whose scan changed before it had been read"
     if formats.hold(cluster.registry, job):
-        Queue(cluster).advance()
+        Queue(cluster).advance(ended=job)
         jobs.deactivate(cluster, job)
     if record.status == "running" and job in jobs.active(cluster):
         if theirs.gathered and spec.gathered:
@@ -77,14 +78,24 @@ def _check_job(
 
 def jobs_making(cluster: Cluster, options: Options) -> dict[str, str]:
     """For each unfinished job that has one of these outputs, its path."""
-    ours = {str(target_of(VolumeSpec(path, kind, (0, 0, 0)))) for path, kind in outputs(options)}
-    found = {}
-    for job, record in list_jobs(cluster.registry).items():
+    ours, found = places_of(options), {}
+    for job, record in jobs_that_may_write(cluster, ours).items():
         with suppress(UnknownJob):
             if record.needs_state:
                 spec = read_spec(Ledger(cluster.registry, job).spec())
                 found[job] = ours & _places(spec) if spec.gathered else set()
     return {job: min(paths) for job, paths in found.items() if paths}
+
+
+def jobs_that_may_write(cluster: Cluster, places: Set[str], own: str = "") -> dict[str, JobRecord]:
+    """All but those whose tickets name other outputs, so that a long queue need not be read."""
+    tickets = Queue(cluster).tickets()
+    others = {t.job for t in tickets if t.outputs and places.isdisjoint(t.outputs)} - {own}
+    return {job: r for job, r in list_jobs(cluster.registry).items() if job not in others}
+
+
+def places_of(options: Options) -> set[str]:
+    return {str(target_of(VolumeSpec(path, kind, (0, 0, 0)))) for path, kind in outputs(options)}
 
 
 def check_none_will_replace(cluster: Cluster, options: Options, but: str) -> None:

@@ -22,7 +22,7 @@ from nearhit.recon.upgrade import formats
 from nearhit.scans.volumes import staging
 from nearhit.scans.volumes.spec import VolumeSpec
 from nearhit.state.errors import UnknownJob
-from nearhit.state.ledger import list_jobs
+from nearhit.state.ledger import Ledger, list_jobs
 from nearhit.state.records import JobRecord
 from nearhit.state.saves.recall import Recall
 
@@ -48,8 +48,8 @@ class Found(NamedTuple):
 
 
 def find_run(cluster: Cluster, asked: Asked, new: NewJob, options: Options) -> Found:
-    job, record, disks = _read(cluster, asked, options.restart)
-    lost = () if record else disks.other_jobs - list_jobs(cluster.registry).keys()
+    job, record, disks = _read(cluster, asked, options)
+    lost = () if record else _unrecorded(cluster, disks)
     stranded = aliases.stranded(cluster, options, lost)
     job_records, earlier, stored = JobRecords(cluster.registry, job), list[VolumeSpec](), None
     is_collected = bool(record and record.status == "done" and job_records.collected(record).peek())
@@ -74,21 +74,26 @@ def find_run(cluster: Cluster, asked: Asked, new: NewJob, options: Options) -> F
     return Found(job, spec, disks, record, step, superseded, stranded=stranded)
 
 
-def _read(cluster: Cluster, asked: Asked, restart: bool) -> tuple[str, JobRecord | None, Recall]:
+def _read(cluster: Cluster, asked: Asked, options: Options) -> tuple[str, JobRecord | None, Recall]:
     """The job's record is brought up to the save that the disks hold, if the registry lost that."""
-    job = asked.find(records := list_jobs(cluster.registry))
+    places = conflicts.places_of(options)
+    job = asked.find(records := conflicts.jobs_that_may_write(cluster, places, asked.job))
     disks = Recall(cluster, job, solving_nodes(cluster))
     is_unknown = job not in records and not disks.later_runs(None)
-    if is_unknown and aliases.restore(cluster, asked, disks.other_jobs - records.keys()):
+    if is_unknown and aliases.restore(cluster, asked, _unrecorded(cluster, disks)):
         job = asked.find(records := list_jobs(cluster.registry))
         disks = Recall(cluster, job, solving_nodes(cluster))
     lost, record = choose_run(cluster, disks, records.get(job))
     # Adopting stops a job. One that has a command goes over as it runs, once this has joined it.
-    is_running = record and record.status == "running" and not restart
+    is_running = record and record.status == "running" and not options.restart
     if lost and not (is_running and conflicts.has_a_command(cluster, job)):
         aliases.restore_spec(cluster, asked, disks, lost)
         record = disks.adopt(lost.run, record)
     return job, record and note_if_finished(cluster, record), disks
+
+
+def _unrecorded(cluster: Cluster, disks: Recall) -> set[str]:
+    return {job for job in disks.other_jobs if not Ledger(cluster.registry, job).read()}
 
 
 def choose_run(

@@ -139,9 +139,8 @@ class Run:
         if not self._options.cluster:
             return None
         paths = tuple(str(target_of(volume)) for volume in self.spec.gathered)
-        return Ticket(
-            self.job, paths, output_disk(self.spec), self._most_nodes, copies=self._copies
-        )
+        disk, most, priority = output_disk(self.spec), self._most_nodes, self._options.priority
+        return Ticket(self.job, paths, disk, most, copies=self._copies, priority=priority)
 
     @property
     def _copies(self) -> int:

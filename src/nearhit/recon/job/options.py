@@ -8,6 +8,7 @@ from typing import Literal, cast, get_args
 import msgspec
 
 from nearhit.errors import NearhitError
+from nearhit.jobs.priority import Priority
 from nearhit.scans.sample_width import parse_sample_width, parse_thickness
 from nearhit.scans.slab import Slices
 from nearhit.scans.volumes.spec import tagged
@@ -110,6 +111,7 @@ class Options(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=T
     device: Literal["cpu", "cuda"] = "cpu"
     nodes: int | None = None
     cluster: str | None = None
+    priority: Priority | None = None
     memory: int | None = None
     cache_memory: int | None = None
     save_every: int | None = None

@@ -1,0 +1,115 @@
+"""The order of a queue's jobs, and which give way to which. It reads no clock and no registry.
+
+See journal/decisions/cluster/priorities.md. Dates are seconds on the wall clock of whichever
+process changed the queue, so clocks that differ cost time and nothing else.
+"""
+
+from typing import get_args
+
+import msgspec
+from msgspec.structs import replace
+
+from nearhit.jobs.priority import Priority
+from nearhit.jobs.queue.room import OutputDisk, Reservation
+from nearhit.state.records import LEAST_COPIES
+
+AGEING = 600.0
+"""A job rises a level for each so many seconds in which more urgent jobs keep it waiting."""
+_LEVELS = get_args(Priority)
+_HIGH = _LEVELS.index("high")
+
+
+class Ticket(msgspec.Struct, frozen=True):
+    """One job in the queue. The tickets are stored in the order in which they came."""
+
+    job: str
+    outputs: tuple[str, ...]
+    output_disk: OutputDisk | None
+    nodes: int
+    """The most that it will use."""
+    reservation: Reservation | None = None
+    """None while it waits."""
+    copies: int = LEAST_COPIES
+    is_parked: bool = False
+    """Whether it is solved and saved, and takes no room until a command comes for it."""
+    priority: Priority | None = None
+    """None is normal, and leaves that of a job which is in the queue already."""
+    owner: str = ""
+    iterations: int = 0
+    memory: int = 0
+    """What it would take on each node when it came. A hint, which spares reading the job."""
+    since: float = 0.0
+    """The date at which it last began to wait or to run."""
+    age: float = 0.0
+    """The seconds for which more urgent jobs have kept it waiting, less those it has run since."""
+    is_guest: bool = False
+    """Whether it runs in room that a job ahead of it could not use yet."""
+    gives_way_to: str = ""
+    """The job for which it has been suspended or, while it still runs, is to stop at a save."""
+
+    @property
+    def level(self) -> int:
+        return min(self.own_level + int(self.age // AGEING), _HIGH)
+
+    @property
+    def own_level(self) -> int:
+        return _LEVELS.index(self.priority or "normal")
+
+    @property
+    def wants_room(self) -> bool:
+        return not (self.reservation or self.is_parked)
+
+
+def in_order(tickets: list[Ticket]) -> list[Ticket]:
+    return sorted(tickets, key=lambda ticket: -ticket.level)
+
+
+def waiting(tickets: list[Ticket]) -> list[Ticket]:
+    """Those that want room, the head first."""
+    return [ticket for ticket in in_order(tickets) if ticket.wants_room]
+
+
+def guests_behind(head: Ticket, tickets: list[Ticket]) -> list[Ticket]:
+    """The running jobs that must stop at once if the head then fits. The first has most right."""
+    ordered = in_order(tickets)
+    return [t for t in ordered[ordered.index(head) :] if t.reservation and t.is_guest]
+
+
+def suspendable(head: Ticket, tickets: list[Ticket], now: float) -> list[Ticket]:
+    """The same for those that would stop at a save. One that has risen to the top has its turn."""
+    if min(head.own_level, head.level) < _HIGH:
+        return []
+    lower = (t for t in in_order(tickets) if t.reservation and t.priority != "high")
+    return [t for t in lower if t.level < _HIGH or abs(now - t.since) > AGEING]
+
+
+def started(ticket: Ticket, reservation: Reservation, is_guest: bool, now: float) -> Ticket:
+    ticket = replace(ticket, age=max(ticket.age, 0.0))
+    return replace(ticket, reservation=reservation, is_guest=is_guest, gives_way_to="", since=now)
+
+
+def stopped(ticket: Ticket, gives_way_to: str, now: float) -> Ticket:
+    age = max(ticket.age - abs(now - ticket.since), 0.0)
+    return replace(ticket, reservation=None, gives_way_to=gives_way_to, since=now, age=age)
+
+
+def behind(ticket: Ticket, others: list[Ticket]) -> Ticket:
+    """At the lowest level that waits, or a stuck job would only take the same room again."""
+    lowest = min([ticket.own_level, *(other.level for other in waiting(others))])
+    return replace(ticket, age=AGEING * (lowest - ticket.own_level))
+
+
+def aged_by(ended: Ticket, tickets: list[Ticket], now: float) -> list[Ticket]:
+    """The `tickets` once a job has ended. Its time counts for the first of each lower level.
+
+    But a job that still waits behind its equals would have waited anyway.
+    """
+    running = (t.level for t in tickets if t.reservation and not t.is_guest)
+    below = min([ended.own_level, *running])
+    firsts = {t.level: t.job for t in reversed(waiting(tickets)) if t.level < below}
+
+    def aged(ticket: Ticket) -> Ticket:
+        age = ticket.age + max(now - max(ended.since, ticket.since), 0.0)
+        return replace(ticket, age=min(age, AGEING * (_HIGH - ticket.own_level)))
+
+    return [aged(t) if t.job in firsts.values() else t for t in tickets]
