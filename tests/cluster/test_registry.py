@@ -61,6 +61,7 @@ def test_keys_are_text_and_are_listed_and_deleted_by_prefix(connect):
     registry.post("a/posted", b"1")
     assert [registry.get(key).value.decode() for key in keys] == keys
     assert registry.keys("a/") == ["a/../b", "a/b", "a/posted", "a/é %2F"]
+    assert [*registry.get_all("a/").items()] == [(k, Record(1, k.encode())) for k in keys[2:5]]
     registry.delete("a/")
     assert registry.keys("") == ["..", "a", "ab"]
     assert registry.get("a/b") is None
