@@ -14,9 +14,8 @@ from nearhit.cli.options.scan import INSTRUMENT, with_scan_options
 from nearhit.cli.trials import with_trials
 from nearhit.cluster.launch import stop_signal
 from nearhit.cluster.resources import machine_cores
-from nearhit.jobs.priority import Priority
 from nearhit.libc import keep_freed_arrays, limit_heaps
-from nearhit.recon.job.options import CacheMode, parse_axis, parse_weights
+from nearhit.recon.job.options import CacheMode, Priority, parse_axis, parse_weights
 from nearhit.scans.slab import parse_slices
 from nearhit.scans.source import ScanSource
 

@@ -11,9 +11,9 @@ from nearhit.jobs.client import reaching
 from nearhit.jobs.client.answering import Answerer, Report
 from nearhit.jobs.client.watching import Watch
 from nearhit.jobs.kinds import parse_job
-from nearhit.jobs.priority import Priority
 from nearhit.jobs.queue import endings
 from nearhit.jobs.queue.admission import Ticket
+from nearhit.jobs.queue.line import Priority
 from nearhit.jobs.queue.room import solving_nodes
 from nearhit.jobs.records import JobRecords, Orders, Progress, Settings, Watcher
 from nearhit.state.errors import UnknownJob

@@ -17,9 +17,8 @@ from nearhit.cluster import jobs
 from nearhit.cluster.handle import Cluster, Member
 from nearhit.errors import NearhitError
 from nearhit.jobs.kinds import Sizing
-from nearhit.jobs.priority import Priority
 from nearhit.jobs.queue import attendance, line, queue_record, room
-from nearhit.jobs.queue.line import Ticket
+from nearhit.jobs.queue.line import Priority, Ticket
 from nearhit.jobs.queue.placing import Placing, holdings
 from nearhit.jobs.queue.room import Holding
 from nearhit.jobs.team import Team

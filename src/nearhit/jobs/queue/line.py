@@ -4,14 +4,15 @@ See journal/decisions/cluster/priorities.md. Dates are seconds on the wall clock
 process changed the queue, so clocks that differ cost time and nothing else.
 """
 
-from typing import get_args
+from typing import Literal, get_args
 
 import msgspec
 from msgspec.structs import replace
 
-from nearhit.jobs.priority import Priority
 from nearhit.jobs.queue.room import OutputDisk, Reservation
 from nearhit.state.records import LEAST_COPIES
+
+Priority = Literal["low", "normal", "high"]
 
 AGEING = 600.0
 """A job rises a level for each so many seconds in which more urgent jobs keep it waiting."""

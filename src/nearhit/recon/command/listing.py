@@ -7,7 +7,7 @@ import msgspec
 
 from nearhit.cluster.handle import Cluster
 from nearhit.jobs.kinds import DEFAULT_KIND, UnknownKind, kind_of, parse_job
-from nearhit.jobs.priority import Priority
+from nearhit.jobs.queue.line import Priority
 from nearhit.jobs.queue.liveness import Standing, standings
 from nearhit.jobs.records import JobRecords
 from nearhit.state.errors import UnknownJob

@@ -8,7 +8,6 @@ from typing import Literal, cast, get_args
 import msgspec
 
 from nearhit.errors import NearhitError
-from nearhit.jobs.priority import Priority
 from nearhit.scans.sample_width import parse_sample_width, parse_thickness
 from nearhit.scans.slab import Slices
 from nearhit.scans.volumes.spec import tagged
@@ -27,6 +26,7 @@ AT_ONCE = 4
 """How many small scans a batch solves at a time, by default."""
 
 CacheMode = Literal["auto", "on", "off"]
+Priority = Literal["low", "normal", "high"]
 
 
 def cache_mode(cache: str, no_cache: bool) -> CacheMode:
