@@ -13,5 +13,6 @@
 | [nfs-visibility](nfs-visibility.md) | How to see another machine's new files on NFS | 0.1.0 | stands |
 | [one-small-transport](one-small-transport.md) | Timeouts in the kernel, and a handshake of one round trip | 0.1.0 | stands |
 | [other-pythons-and-compilers](other-pythons-and-compilers.md) | Build with older GCC, clang and conda-forge's Python | 0.1.0 | stands |
+| [priorities](priorities.md) | High jobs suspend others at a save, small ones run as guests, and a long queue costs the registry next to nothing | 0.6.0 | stands |
 | [two-level-exchange](two-level-exchange.md) | A large team exchanges its planes through relays in about √N groups, and a save has a tile for each row | 0.4.0 | stands |
 | [which-tasks-work-together](which-tasks-work-together.md) | A roll call finds the tasks that run one command | 0.1.0 | stands |

@@ -30,7 +30,7 @@ runs, so the only thing to time out is a job that runs in name alone. A waiting 
 job to the back after 120 s without a sign of life. Failing it would have been simpler, but its nodes
 may only be slow to return, and at the back it loses nothing that it had saved.
 
-The order is strict. Letting small jobs pass would use the memory better, but a large job could wait
+The order was strict until [priorities](priorities.md) came. Letting small jobs pass would use the memory better, but a large job could wait
 for ever. In the first run below, two jobs that need 2 s alone waited 18 s behind the largest.
 
 A job waits until it fits at full speed, and offloads only if it is too large for the cluster even
