@@ -97,6 +97,13 @@ def recon(
         Literal["h5", "tiff", "zarr"] | None,
         _option(_VOLUME, "The volume's format.", show_default="from --out"),
     ] = None,
+    dtype: Annotated[
+        Literal["float32", "uint16", "float16"],
+        _option(_VOLUME, "How voxels are stored. 16 bits come with a scale, and clip nothing."),
+    ] = "float32",
+    compress: Annotated[
+        bool, _option(_VOLUME, "Compress an HDF5 or Zarr volume, without loss.", "--compress")
+    ] = False,
     out_on_nodes: Annotated[
         bool, _option(_VOLUME, "Each node keeps its rows, in its data folder.", "--out-on-nodes")
     ] = False,

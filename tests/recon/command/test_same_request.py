@@ -105,6 +105,8 @@ OTHER_JOB = {
 }
 """For each option, those of two commands that must not share a job."""
 SAME_JOB = {
+    "dtype": "uint16",
+    "compress": True,
     "pixel_size": 2.0, "overwrite": True, "nodes": 3, "cluster": "c", "memory": 1 << 30,
     "cache_memory": 1 << 20, "save_every": 3, "work_dir": "work", "interface": "lo",
     "report": "run.json", "restart": True, "copies": 3, "device": "cuda", "cache": "on",

@@ -11,6 +11,7 @@ from nearhit.checks.declared_fringes import ask_about_fringes, check_declared_fr
 from nearhit.checks.fringes import check_fringes, excess_light
 from nearhit.lamino.solver.crossings import with_crossings
 from nearhit.lamino.solver.survey import Survey, survey, views_to_survey
+from nearhit.recon.job.synthetic import is_plain_absorption
 from nearhit.recon.start.gaps import wide_share
 from nearhit.scans.frame_noise import compare_alike, frame_noise, most_noise, two_flats
 from nearhit.scans.frames import in_threads
@@ -37,9 +38,10 @@ def look_at_views(
     A job that `keeps_edges` is not asked about fringes.
     """
     source, preparer = scan.source, Preparer(scan.source, scan.references())
+    may_have_fringes = iterates and checks and not is_plain_absorption(scan)
     with ThreadPoolExecutor(4, "survey") as beside:
         alike = beside.submit(compare_alike, scan, preparer) if iterates else None
-        light = beside.submit(fringe_light, scan, preparer, tilt) if iterates and checks else None
+        light = beside.submit(fringe_light, scan, preparer, tilt) if may_have_fringes else None
         gaps = beside.submit(wide_share, scan, preparer)
         spread = beside.submit(noise_spread, scan.flats, source.bin_factor)
         views = few_views(scan, preparer)

@@ -32,6 +32,7 @@ from nearhit.scans.from_arrays import lasting_name
 from nearhit.scans.scan import Scan
 from nearhit.scans.source import ScanSource
 from nearhit.scans.volumes.reading import Volume
+from nearhit.scans.volumes.spec import STORAGE, storage_of
 from nearhit.scans.volumes.staging import in_place_of_the_present
 from nearhit.state.errors import UnknownJob
 from nearhit.state.ledger import Ledger, job_of
@@ -70,6 +71,8 @@ def is_volume_of(
     if labels.get("job") != job_id(identity, options) and noted != request_digest(identity):
         return False
     if (volume.pixel_size, labels.get("pixel_size")) != (scan.pixel_size, scan.source.pixel_size):
+        return False
+    if storage_of(labels) != storage_of(asdict(options)):
         return False
     if labels.get("no_checks") and not options.no_checks:  # an upgraded job keeps its id
         return False
@@ -141,11 +144,14 @@ class Asked:
         return self.placed(spec, job, is_dated)
 
     def placed(self, spec: JobSpec, job: str, is_dated: bool = True) -> JobSpec:
-        """With all that a later command may change: where the files lie, and the pixel size."""
+        """With all that a later command may change: the files' places, storage and pixel size."""
         source, volumes = replace(self.scan.source, corrections=spec.source.corrections), []
         size = {"pixel_size": source.pixel_size} if source.pixel_size else {}
         for volume, (path, kind) in zip(spec.volumes, outputs(self._options), strict=True):
-            labels = {name: v for name, v in volume.parameters.items() if name != "pixel_size"}
+            labels = {
+                k: v for k, v in volume.parameters.items() if k not in ("pixel_size", *STORAGE)
+            }
+            labels |= storage_of(asdict(self._options))
             labels |= {_DATES: _flat_dates(self.scan)} if is_dated else {}
             volume = replace(volume, pixel_size=self.scan.pixel_size, parameters=labels | size)
             volume = replace(volume, path=path, format=kind, overwrite=self._options.overwrite)

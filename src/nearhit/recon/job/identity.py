@@ -76,7 +76,7 @@ IN_SCAN_OR_OUTPUTS = (
 IRRELEVANT = (
     "pixel_size", "overwrite", "nodes", "cluster", "memory", "cache_memory", "save_every",
     "copies", "work_dir", "interface", "report", "restart", "device", "dark_current", "cache",
-    "priority",
+    "priority", "dtype", "compress",
 )  # fmt: skip
 """Options that change no more than the voxels' rounding. A command that resumes may change them.
 `--cache off` counts as `no_cache`."""

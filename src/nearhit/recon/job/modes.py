@@ -7,7 +7,7 @@ this: a stored job may hold such an option, and its nodes must still be able to 
 import os
 from collections.abc import Callable, Mapping
 from contextlib import suppress
-from typing import Any, Literal, NamedTuple
+from typing import Any, Literal, NamedTuple, get_args
 
 from nearhit.errors import NearhitError
 
@@ -102,12 +102,15 @@ _MODES = (
         idle=("detector_blur", "ray_weights", "device", "initial", "region", "sample_width"),
     ),
     _Mode(_type_is("try", "try_lamino", "try_roll"), "a trial takes --slices", idle=("thickness",)),
+    _Mode(_type_is(*get_args(TrialType)), "a trial writes float32", idle=("dtype", "compress")),
 )
 _NEUTRAL = {
     "align": (False,),
     "approximate_region": (False,),
     "cache": ("auto", "off"),
+    "compress": (False,),
     "detector_blur": (0,),
+    "dtype": ("float32",),
     "ray_weights": ("none",),
     "device": ("cpu",),
     "flip": ("none",),

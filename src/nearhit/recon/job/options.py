@@ -10,7 +10,7 @@ import msgspec
 from nearhit.errors import NearhitError
 from nearhit.scans.sample_width import parse_sample_width, parse_thickness
 from nearhit.scans.slab import Slices
-from nearhit.scans.volumes.spec import tagged
+from nearhit.scans.volumes.spec import Dtype, named_format, tagged
 
 MOST_WEIGHTS = 16
 MOST_ITERATIONS = 10_000
@@ -106,6 +106,8 @@ class Options(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=T
     """True for every request of the exact solve, however it was spelt."""
     tolerance: float | None = None
     save_format: Literal["h5", "tiff", "zarr"] | None = None
+    dtype: Dtype = "float32"
+    compress: bool = False
     out_on_nodes: bool = False
     overwrite: bool = False
     device: Literal["cpu", "cuda"] = "cpu"
@@ -152,6 +154,10 @@ class Options(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=T
                 raise NearhitError(f"--{name} must be finite and not negative, not {value}")
         if self.reconstruction_type == "fbp" and len(self.tv_weight) > 1:
             raise NearhitError("--reconstruction-type fbp has no TV, so leave out --tv-weight")
+        if self.compress and (self.save_format or named_format(self.out)) == "tiff":
+            raise NearhitError(
+                "--compress is for HDF5 and Zarr; leave it out, or choose one of those"
+            )
         if self.out_on_nodes and not self.cluster:
             raise NearhitError(
                 "--out-on-nodes needs --cluster: a private cluster's folders are removed"

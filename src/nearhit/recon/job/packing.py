@@ -45,7 +45,8 @@ def rounding_step(high_density: float) -> float:
 
 
 def pack_voxels(values: np.ndarray, step: float) -> bytes:
-    """Float32 lines, rounded to multiples of `step` if that is not 0 and they can be counted."""
+    """Float32 ones are rounded to multiples of `step`, if that is not 0 and they can be counted."""
+    step *= values.dtype == np.float32
     if not (step and max(values.max(), -values.min()) < step * np.iinfo(np.int32).max / 2):
         return pack([values])
     scaled = values * np.float32(1 / step)

@@ -6,7 +6,6 @@ import msgspec
 from msgspec.structs import replace
 
 from nearhit.recon.job.findings import Findings
-from nearhit.recon.job.prepared import PreparedJob
 from nearhit.recon.job.spec import JobSpec
 from nearhit.scans.content import content, left_out_content
 from nearhit.scans.corrections import Corrections, LeftOut
@@ -45,8 +44,10 @@ class ReadFrames(msgspec.Struct, frozen=True, omit_defaults=True):
         return self.unused in ("", left_out_content(scan)) and self.used == content(scan).hex()
 
 
-def labelled_volumes(prepared: PreparedJob, findings: Findings) -> list[VolumeSpec]:
-    """The solved ones. A large scan's say what was read, since they outlast the job's records."""
-    read = ReadFrames.of(prepared.spec, findings)
+def labelled_volumes(
+    volumes: list[VolumeSpec], spec: JobSpec, findings: Findings
+) -> list[VolumeSpec]:
+    """A large scan's say what was read, since they outlast the job's records."""
+    read = ReadFrames.of(spec, findings)
     label = {LABEL: msgspec.to_builtins(read)} if read else {}
-    return [replace(each, parameters=each.parameters | label) for each in prepared.volumes]
+    return [replace(each, parameters=each.parameters | label) for each in volumes]

@@ -6,6 +6,7 @@ the same frames as the file that `nearhit simulate` would write.
 
 from collections.abc import Callable
 from pathlib import Path
+from typing import TYPE_CHECKING
 
 import msgspec
 import numpy as np
@@ -18,6 +19,9 @@ from nearhit.scans.read.layout import AngleList, Layout
 from nearhit.scans.scan import Scan
 from nearhit.scans.source import ScanSource
 
+if TYPE_CHECKING:
+    from nearhit.lamino.simulation.scan import Simulation
+
 _MOST_BYTES = 1 << 16
 
 
@@ -25,24 +29,30 @@ class _GeneratedStack(Stack):
     def __init__(
         self,
         name: str,
-        recipe: bytes,
+        simulation: "Simulation",
         shape: tuple[int, int, int],
         make: Callable[[int], np.ndarray],
     ) -> None:
         self.name, self.shape, self.dtype = name, shape, np.dtype(np.uint16)
-        self._recipe, self._make = recipe, make
+        self.simulation, self._make = simulation, make
 
     def read_into(self, out: np.ndarray, first: int, first_row: int) -> None:
         for index, frame in enumerate(out, first):
             frame[:] = self._make(index)[first_row : first_row + len(frame)]
 
     def stored_digest(self) -> bytes:
-        return self._recipe
+        return self.simulation.record()
 
 
 @waits.on(waits.SCAN)
 def is_recipe(source: ScanSource) -> bool:
     return source.path.lower().endswith(".json")
+
+
+def is_plain_absorption(scan: Scan) -> bool:
+    """Whether it is a recipe that asks for no phase fringes, so that no frame need show that."""
+    stack = scan.layout.projections.stack
+    return isinstance(stack, _GeneratedStack) and not stack.simulation.propagation_distance
 
 
 @waits.on(waits.SCAN)
@@ -65,11 +75,10 @@ def open_any(source: ScanSource) -> Scan:
         simulator = Simulator(msgspec.convert(fields, Simulation))
     except msgspec.ValidationError as error:
         raise NearhitError(f"{source.path} is not a recipe for a scan: {error}") from None
-    recipe = simulator.simulation.record()
 
     def frames(count: int, make: Callable[[int], np.ndarray]) -> Frames:
         shape = (count, simulator.height, simulator.width)
-        return Frames.of(_GeneratedStack(source.path, recipe, shape, make))
+        return Frames.of(_GeneratedStack(source.path, simulator.simulation, shape, make))
 
     layout = Layout(
         "recipe",

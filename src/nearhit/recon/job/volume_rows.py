@@ -8,12 +8,15 @@ from itertools import pairwise
 from typing import Protocol
 
 import numpy as np
+from msgspec.structs import replace
 
 from nearhit.backends.host.backend import HostBackend
 from nearhit.clock import awake
 from nearhit.lamino.solver.levels import Levels
 from nearhit.parallel import parallel_map
 from nearhit.scans.volumes import writing
+from nearhit.scans.volumes.coding import Coding
+from nearhit.scans.volumes.formats import coding_of
 from nearhit.scans.volumes.spec import VolumeSpec
 from nearhit.spans import length, shifted
 
@@ -39,6 +42,18 @@ class BlockSink(Protocol):
     def commit(self, cuts: Sequence[int], /) -> None: ...
 
 
+class _Extremes(list[float]):
+    """A sink that keeps only each block's least and largest value."""
+
+    connections = 0
+
+    def write(self, block: writing.Block) -> None:
+        self.extend((block.values.min(), block.values.max()))
+
+    def commit(self, cuts: Sequence[int]) -> None:
+        pass
+
+
 class Rows:
     """This node's rows of one solved volume, cropped to what is written."""
 
@@ -61,6 +76,7 @@ class Rows:
         """Write and commit those that are not `committed`, from the row `first` of `volume` on."""
         backend, (_, _, width) = self._backend, volume.shape
         slab, together = range(*volume.slab or volume.shape[:1]), writing.slices_together(volume)
+        coding = coding_of(volume)
         threads = min(backend.cores, backend.store.budget.threads.misfit)
         if is_relayed := bool(sink.connections):
             threads = min(threads, sink.connections)
@@ -77,13 +93,16 @@ class Rows:
 
         def write_block(y0: int, stored: np.ndarray, ends: tuple[int, int]) -> None:
             backend.team.check()
-            chosen = shifted(slice(*ends), -slab.start)
+            low, high = np.clip([slab.start, slab.stop], *ends).tolist()
+            chosen = shifted(slice(low, high), -slab.start) if high > low else slice(0, 0)
             values = stored[:, chosen]
-            if self._levels and self._slices:
+            if self._levels and self._slices and high > low:
                 rows = shifted(slice(0, len(values)), y0 - first + self._kept.start)
                 slices = shifted(chosen, self._slices.start)
                 values = self._levels.added_to(values, rows, slices, self._columns)
-            sink.write(writing.Block(y0, ends[0], values))
+            if (low, high) != ends:
+                values = np.pad(values, [(0, 0), (low - ends[0], ends[1] - high), (0, 0)])
+            sink.write(writing.Block(y0, ends[0], coding.encode(values)))
 
         with ThreadPoolExecutor(1, "commit") as beside:  # the link stays busy while a disk syncs
             for span in _without(range(first, first + length(self.place)), committed):
@@ -92,7 +111,7 @@ class Rows:
                 for start, stop in pairwise(_cuts(span, 2 ** (most.bit_length() - 1))):
                     depth = max(block_bytes // (4 * width * (stop - start) * together), 1)
                     with self._stored(shifted(slice(start, stop), -first)) as stored:
-                        blocks = pairwise(_cuts(slab, together * depth))
+                        blocks = pairwise(_cuts(volume.written_slices, together * depth))
                         parallel_map(partial(write_block, start, stored), blocks, threads)
                     cuts.append(stop)
                     if stop == span.stop or (is_relayed and awake() - since > _COMMIT_SECONDS):
@@ -100,6 +119,17 @@ class Rows:
                         cuts, since = [stop], awake()
                 for commit in commits:
                     commit.result()
+
+    def coding(self, volume: VolumeSpec) -> Coding:
+        """Collective. How the volume's `dtype` holds all nodes' values."""
+        if volume.dtype == "float32":
+            return coding_of(volume)
+        team = self._backend.team
+        self.write(replace(volume, parameters={}), self.place.start, [], extremes := _Extremes())
+        ends = np.zeros((team.size, 2))
+        ends[team.rank] = np.min([0, *extremes]), np.max([0, *extremes])
+        ends = team.allreduce(ends)
+        return Coding.covering(volume.dtype, float(ends.min()), float(ends.max()))
 
     @contextmanager
     def _stored(self, band: slice) -> Iterator[np.ndarray]:

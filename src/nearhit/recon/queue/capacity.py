@@ -346,4 +346,4 @@ def check_thickness(geometry: Geometry) -> None:
 
 
 def _output_bytes(spec: JobSpec) -> int:
-    return sum(4 * math.prod(volume.shape) for volume in spec.volumes)
+    return sum(volume.disk_bytes for volume in spec.volumes)

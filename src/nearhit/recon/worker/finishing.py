@@ -60,6 +60,7 @@ class Finishing:
     """Announces the job's new state at once."""
     park_if_unattended: Callable[[], None]
     _levels: list[Levels | None] = field(default_factory=list)
+    _density: float = 0.0
 
     def run(self, prepared: PreparedJob, tally: Tally) -> None:
         """Only the last step needs the registry, and the command need not wait for that."""
@@ -70,9 +71,11 @@ class Finishing:
             fit_levels(self.backend, prepared.problem, volume) if fits else None
             for volume in self.backend.volumes
         ]
-        is_large = 4 * math.prod(prepared.spec.volumes[0].shape) >= _ROUNDED_FROM_BYTES
-        if is_large and prepared.problem.tolerance is not None:
-            files.step = rounding_step(high_density(self.backend, mesh, self.backend.geometry))
+        is_large = 4 * math.prod((first := prepared.spec.volumes[0]).shape) >= _ROUNDED_FROM_BYTES
+        is_rounded = is_large and prepared.problem.tolerance is not None
+        if is_rounded or (first.dtype == "uint16" and not prepared.problem.direct):
+            self._density = high_density(self.backend, mesh, self.backend.geometry)
+        files.step = is_rounded * rounding_step(self._density)
         kind = PartsSink if prepared.spec.out_on_nodes else FileSink
         sink = kind(
             self.record, self.team, mesh, self.backend, files, self.findings, self._levels,
@@ -113,7 +116,10 @@ class Finishing:
             with suppress(CommandGone):
                 named = self._name_once_saved(sink, prepared, measure())
                 named |= {path: doubt for _, _, kept in usage for path, doubt in kept.items()}
-                return self._report(prepared, tally, usage, measure(), named)
+                report = self._report(prepared, tally, usage, measure(), named)
+                report.parameters |= sink.codings[0].labels
+                report.notices += filter(None, [sink.codings[0].notice(self._density)])
+                return report
         return None
 
     def _name_once_saved(

@@ -3,7 +3,7 @@
 import math
 import os
 from abc import ABC, abstractmethod
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterator, Sequence
 from contextlib import contextmanager, suppress
 from functools import partial
 from pathlib import Path
@@ -30,6 +30,7 @@ from nearhit.recon.job.volume_rows import Rows
 from nearhit.recon.worker import kept_parts
 from nearhit.recon.worker.misfit import Measured
 from nearhit.scans.volumes import staging, writing
+from nearhit.scans.volumes.coding import Coding
 from nearhit.scans.volumes.spec import VolumeSpec, tagged
 from nearhit.scans.volumes.staging import Draft
 from nearhit.scans.volumes.target import doubtful_name, is_doubtful_name
@@ -65,6 +66,8 @@ class Sink(ABC):
         self._record, self._team, self._mesh = record, team, mesh
         self._backend, self._files, self._findings = backend, files, findings
         self._node = team.members[mesh.rank]
+        self.codings: list[Coding] = []
+        """Those of the volumes that were last written."""
 
     @abstractmethod
     def write(self, prepared: PreparedJob, measure: Measure) -> Doubts | None:
@@ -84,6 +87,12 @@ class Sink(ABC):
     def _drafts(self, prepared: PreparedJob) -> list[Draft]:
         return [Draft(each, self._record.run, self._record.epoch) for each in prepared.spec.volumes]
 
+    def _labelled(self, volumes: Sequence[VolumeSpec], mine: list[Rows]) -> list[VolumeSpec]:
+        """Collective. With the scales that their voxels need."""
+        self.codings = list(map(Rows.coding, mine, volumes))
+        pairs = zip(volumes, self.codings, strict=True)
+        return [replace(each, parameters=each.parameters | own.labels) for each, own in pairs]
+
     def _rows(self, prepared: PreparedJob) -> list[Rows]:
         volumes = zip(self._backend.volumes, self._levels, strict=True)
         kept = prepared.crop, prepared.written_slices
@@ -96,11 +105,12 @@ class FileSink(Sink):
     def write(self, prepared: PreparedJob, measure: Measure) -> Doubts | None:
         """Writing waits for disks and measuring for the network, so they overlap if they fit."""
         drafts, mine = self._drafts(prepared), self._rows(prepared)
-        if (begun := self._begin(prepared, drafts)) is None:
+        wanted = self._labelled(prepared.volumes, mine)
+        if (begun := self._begin(prepared, drafts, wanted)) is None:
             return None
 
         def write() -> Doubts | None:
-            volumes = zip(mine, drafts, prepared.volumes, begun, strict=True)
+            volumes = zip(mine, drafts, wanted, begun, strict=True)
             with suppress(CommandGone):
                 for rows, draft, volume, committed in volumes:
                     if committed is not None and length(rows.place):
@@ -114,7 +124,9 @@ class FileSink(Sink):
         _, written = parallel_map(lambda step: step(), steps, 2 if is_roomy else None)
         return written  # type: ignore[no-any-return]
 
-    def _begin(self, prepared: PreparedJob, drafts: list[Draft]) -> list[Committed] | None:
+    def _begin(
+        self, prepared: PreparedJob, drafts: list[Draft], wanted: list[VolumeSpec]
+    ) -> list[Committed] | None:
         """Collective. What is left to write of each draft."""
         files = self._files
         if not files.choose_taker():
@@ -123,7 +135,9 @@ class FileSink(Sink):
         try:
             if self._mesh.rank == 0:
                 begin = partial(files.begin, solve=self._solve)
-                due = list(map(begin, drafts, labelled_volumes(prepared, self._findings)))
+                due = list(
+                    map(begin, drafts, labelled_volumes(wanted, prepared.spec, self._findings))
+                )
                 begun = None if files.has_other_taker() else due
         except CommandGone:
             pass
@@ -161,11 +175,12 @@ class PartsSink(Sink):
         """The misfit comes first, since it decides the parts' names."""
         node, mesh = self._node, self._mesh
         doubts = mesh.share([each.doubt for each in measure()], list[str])
+        mine = self._rows(prepared)
         volumes = [
             replace(volume, path=doubtful_name(Path(volume.path))) if doubt else volume
-            for volume, doubt in zip(prepared.volumes, doubts, strict=True)
+            for volume, doubt in zip(self._labelled(prepared.volumes, mine), doubts, strict=True)
         ]
-        self._parts = _write_parts(node, volumes, self._rows(prepared), self._drafts(prepared)[0])
+        self._parts = _write_parts(node, volumes, mine, self._drafts(prepared)[0])
         mesh.barrier()  # no part replaces an earlier one until all are whole
         _name_parts(node, self._parts, volumes[0].shape[1])
         names = [f"{node.name}:{part.spec.path}" for part in self._parts]

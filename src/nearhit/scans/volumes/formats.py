@@ -1,19 +1,23 @@
 """Empty volumes in each format.
 
-Every format keeps its slices uncompressed at known offsets, so that any process can write any
-rows with plain `pwrite`, and none needs a lock or the format's library.
+A draft keeps its slices uncompressed at known offsets, so that any process can write any rows with
+plain `pwrite`, and none needs a lock or the format's library.
 """
 
 import json
 import math
 import os
+from collections.abc import Iterator
+from contextlib import contextmanager
 from pathlib import Path
+from typing import Any
 
 import msgspec
 
 from nearhit import libc, waits
 from nearhit.outputs import VOXEL_VALUES
 from nearhit.scans.volumes import pyramid
+from nearhit.scans.volumes.coding import Coding
 from nearhit.scans.volumes.spec import SaveFormat, VolumeSpec
 
 DATASET = "/exchange/data"
@@ -34,6 +38,10 @@ def create_empty(spec: VolumeSpec, volume: Path, run: str = "") -> int:
     return {"h5": _hdf5, "tiff": _tiff, "zarr": _zarr}[spec.format](spec, volume, run)
 
 
+def coding_of(spec: VolumeSpec) -> Coding:
+    return Coding.labelled(spec.dtype, spec.parameters)
+
+
 def _description(spec: VolumeSpec) -> dict[str, object]:
     parameters = msgspec.to_builtins(spec.parameters)
     return {"values": VOXEL_VALUES, "pixel_size_um": spec.pixel_size, "parameters": parameters}
@@ -43,25 +51,29 @@ def _write_json(path: Path, content: object) -> None:
     path.write_text(json.dumps(content, indent=2), encoding="utf-8")
 
 
+@contextmanager
+def new_hdf5(spec: VolumeSpec, volume: Path, run: str, **layout: Any) -> Iterator[Any]:
+    """The dataset of a new file that has all of its labels."""
+    import h5py
+
+    aligned = {"alignment_threshold": 1 << 16, "alignment_interval": 4096}
+    with h5py.File(volume, "w", locking=False, **({} if "chunks" in layout else aligned)) as file:
+        file["implements"] = "exchange:process"
+        file["process/parameters"] = msgspec.json.encode(spec.parameters).decode()
+        file["process"].attrs["run"] = run
+        data = file.create_dataset(DATASET, spec.shape, (coding := coding_of(spec)).dtype, **layout)
+        data.attrs.update(coding.labels, axes="z:y:x", description=VOXEL_VALUES)
+        if spec.pixel_size:
+            data.attrs["element_size_um"] = [spec.pixel_size] * 3  # the name that Fiji reads
+        yield data
+
+
 def _hdf5(spec: VolumeSpec, volume: Path, run: str) -> int:
     import h5py
 
     properties = h5py.h5p.create(h5py.h5p.DATASET_CREATE)
     properties.set_alloc_time(h5py.h5d.ALLOC_TIME_EARLY)
-    properties.set_fill_time(h5py.h5d.FILL_TIME_NEVER)
-    aligned = {"alignment_threshold": 1 << 16, "alignment_interval": 4096}
-    with h5py.File(volume, "w", locking=False, **aligned) as file:
-        file["implements"] = "exchange:process"
-        file["process/parameters"] = msgspec.json.encode(spec.parameters).decode()
-        file["process"].attrs["run"] = run
-        space = h5py.h5s.create_simple(spec.shape)
-        group = file.create_group("exchange")
-        data = h5py.Dataset(
-            h5py.h5d.create(group.id, b"data", h5py.h5t.IEEE_F32LE, space, dcpl=properties)
-        )
-        data.attrs.update(axes="z:y:x", description=VOXEL_VALUES)
-        if spec.pixel_size:
-            data.attrs["element_size_um"] = [spec.pixel_size] * 3  # the name that Fiji reads
+    with new_hdf5(spec, volume, run, dcpl=properties, fill_time="never") as data:
         offset = int(data.id.get_offset())
     with volume.open("r+b") as made:  # or writers that pass the page cache take turns to allocate
         libc.allocate(made.fileno(), volume.stat().st_size)
@@ -77,11 +89,19 @@ def _tiff(spec: VolumeSpec, volume: Path, run: str) -> int:
     metadata: dict[str, object] = {"Info": json.dumps(_description(spec))}
     if size:
         metadata |= {"unit": "micron", "spacing": size}
+    if (coding := coding_of(spec)).dtype == "u2":  # ImageJ's calibration, as a straight line
+        metadata |= {
+            "cf": 0,
+            "c0": coding.add_offset,
+            "c1": coding.scale_factor,
+            "vunit": "1/pixel",
+        }
     placed = tifffile.imwrite(
         first,
         shape=spec.shape[1:],
-        dtype="<f4",
-        imagej=True,
+        dtype=coding.dtype,
+        imagej=spec.dtype != "float16",  # its format has no such type
+        resolutionunit="NONE",
         resolution=(1 / size, 1 / size) if size else None,
         metadata=metadata,
         returnoffset=True,
@@ -111,15 +131,18 @@ def _zarr(spec: VolumeSpec, volume: Path, run: str) -> int:
     _write_json(volume / ".zgroup", {"zarr_format": 2})
     described = _description(spec) | {"run": run}
     _write_json(volume / ".zattrs", {"multiscales": [image], "nearhit": described})
-    plain = {"compressor": None, "filters": None, "fill_value": 0.0, "order": "C"}
+    plain: dict[str, object] = {"compressor": None, "filters": None, "fill_value": 0, "order": "C"}
+    plain["dtype"] = (coding := coding_of(spec)).dtype.str
     for level, shape in enumerate(shapes):
         (volume / str(level)).mkdir()
         for z in range(shape[0]):
             chunk = slice_file(volume, "zarr", z, level)
             chunk.parent.parent.mkdir()  # never with `parents`: a deleted draft must stay so
             chunk.parent.mkdir()
-            _write_sparse(chunk, b"", 4 * math.prod(shape[1:]))
-        array = {"zarr_format": 2, "shape": shape, "chunks": (1, *shape[1:]), "dtype": "<f4"}
+            _write_sparse(chunk, b"", spec.voxel_bytes * math.prod(shape[1:]))
+        array = {"zarr_format": 2, "shape": shape, "chunks": (1, *shape[1:])}
+        if coding.labels:
+            _write_json(volume / f"{level}/.zattrs", coding.labels)
         _write_json(volume / f"{level}/.zarray", array | plain | {"dimension_separator": "/"})
     return 0
 

@@ -10,6 +10,8 @@ from typing import NamedTuple
 
 import numpy as np
 
+from nearhit.scans.volumes.coding import nearest
+
 Shape = tuple[int, int, int]
 _COARSEST = 128  # levels are added until no side is longer
 
@@ -40,7 +42,7 @@ def halve(rows: Rows, shape: Shape) -> Rows:
         values = np.pad(values, [(0, 0), zeros, (0, 0)])
     for axis in range(3):
         values = _means_of_pairs(values, axis)
-    return Rows(-(-y0 // 2), z0 // 2, values)
+    return Rows(-(-y0 // 2), z0 // 2, nearest(values, rows.values.dtype))
 
 
 def rows_across(seams: Iterable[int], level: int) -> list[int]:

@@ -3,16 +3,18 @@
 import json
 import math
 import os
-from contextlib import ExitStack
+from contextlib import ExitStack, suppress
 from pathlib import Path
 from typing import Any, Self
 
 import numpy as np
+import zstandard
 
 from nearhit import waits
 from nearhit.errors import NearhitError
 from nearhit.scans.frames import Frames, Stack, read_at
 from nearhit.scans.volumes import pyramid
+from nearhit.scans.volumes.coding import Coding
 from nearhit.scans.volumes.formats import DATASET, PARAMETERS_FILE, slice_file
 
 
@@ -26,6 +28,8 @@ class Volume:
         self.parameters: dict[str, Any] = description.get("parameters", {})
         self.run: str | None = description.get("run")
         self.paths = stack.paths
+        self.coding = Coding.labelled(stack.dtype, description.get("coding", self.parameters))
+        """How the files store its values. Reading undoes that."""
         self._stack = stack
         self._files = files
 
@@ -45,7 +49,8 @@ class Volume:
             sizes = {os.path.getsize(path) for path in self.paths}  # slices have equal headers
         except OSError:
             return False
-        return len(sizes) == 1 and sizes.pop() > 4 * math.prod(self.shape[1:])
+        least = self._stack.dtype.itemsize * math.prod(self.shape[1:])
+        return len(sizes) == 1 and (sizes.pop() > least or bool(self._stack.decoded_together))
 
     def check_slices(self) -> None:
         """Raise if it has lost or gained any, since the rest would then lie elsewhere."""
@@ -64,7 +69,7 @@ class Volume:
         z, y, x = (*(box if isinstance(box, tuple) else (box,)), slice(None), slice(None))[:3]
         first, stop, _ = y.indices(self.shape[1])
         frames = Frames(self._stack, np.arange(self.shape[0])[z], range(first, max(first, stop)))
-        return frames.read(0, len(frames))[:, :: y.step, x].astype(np.float32, copy=False)
+        return self.coding.decode(frames.read(0, len(frames))[:, :: y.step, x])
 
 
 @waits.on(waits.VOLUME)
@@ -78,9 +83,11 @@ def open_volume(path: str | Path) -> Volume:
                 stack, description = _open_tiff(path)
             else:
                 stack, description = _open_hdf5(path, files)
-        except (OSError, ValueError, KeyError) as error:
+            volume = Volume(stack, description, kept := ExitStack())
+        except (OSError, ValueError, KeyError, TypeError) as error:
             raise NearhitError(f"cannot read the volume {path}: {error}") from None
-        return Volume(stack, description, files.pop_all())
+        kept.enter_context(files.pop_all())
+        return volume
 
 
 def _open_hdf5(path: Path, files: ExitStack) -> tuple[Stack, dict[str, Any]]:
@@ -91,7 +98,7 @@ def _open_hdf5(path: Path, files: ExitStack) -> tuple[Stack, dict[str, Any]]:
     dataset = hdf5.find(file, DATASET)
     if dataset is None:
         raise NearhitError(f"{path} holds no volume at {DATASET}")
-    description: dict[str, Any] = {}
+    description: dict[str, Any] = {"coding": dataset.attrs}
     if "element_size_um" in dataset.attrs:
         description["pixel_size_um"] = float(np.ravel(dataset.attrs["element_size_um"])[-1])
     if (parameters := hdf5.find(file, "/process/parameters")) is not None:
@@ -101,29 +108,39 @@ def _open_hdf5(path: Path, files: ExitStack) -> tuple[Stack, dict[str, Any]]:
 
 
 def _open_tiff(path: Path) -> tuple[Stack, dict[str, Any]]:
+    import tifffile
+
     from nearhit.scans.read import tiff
 
     slices = tiff.files_in(path)
     if not slices:
         raise NearhitError(f"{path} holds no TIFF slices")
     described = path / PARAMETERS_FILE
-    description = json.loads(described.read_bytes()) if described.exists() else {}
-    return tiff.TiffStack(slices, str(path)), description
+    stack = tiff.TiffStack(slices, str(path))
+    if described.exists():
+        return stack, json.loads(described.read_bytes())
+    with suppress(KeyError, ValueError, TypeError), tifffile.TiffFile(slices[0]) as first:
+        labels = first.imagej_metadata or (first.shaped_metadata or [{}])[0]
+        return stack, {"coding": json.loads(labels["Info"])["parameters"]}
+    return stack, {}
 
 
 def _open_zarr(path: Path) -> tuple[Stack, dict[str, Any]]:
     array = path / "0/.zarray"
     layout = json.loads(array.read_bytes()) if array.exists() else {}
     shape = layout.get("shape", [])
-    if layout.get("chunks") != [1, *shape[1:]] or layout["compressor"] or layout["dtype"] != "<f4":
+    compressor = (layout.get("compressor") or {}).get("id")
+    is_known = compressor in (None, "zstd") and layout.get("dtype") in ("<f4", "<u2", "<f2")
+    if not is_known or layout["chunks"] != [1, *shape[1:]] or layout.get("filters"):
         raise NearhitError(f"{path} is not laid out as the Zarr volumes that nearhit writes")
     description = json.loads((path / ".zattrs").read_bytes()).get("nearhit", {})
-    return _ZarrStack(path, tuple(shape)), description
+    return _ZarrStack(path, tuple(shape), layout["dtype"], bool(compressor)), description
 
 
 class _ZarrStack(Stack):
-    def __init__(self, path: Path, shape: tuple[int, int, int]) -> None:
-        self.name, self.shape, self.dtype = str(path), shape, np.dtype("<f4")
+    def __init__(self, path: Path, shape: pyramid.Shape, dtype: str, is_compressed: bool) -> None:
+        self.name, self.shape, self.dtype = str(path), shape, np.dtype(dtype)
+        self.decoded_together = (1, shape[1]) if is_compressed else None
         self.paths = [str(slice_file(path, "zarr", z)) for z in range(shape[0])]
 
     def has_every_chunk(self) -> bool:
@@ -131,15 +148,24 @@ class _ZarrStack(Stack):
         path = Path(self.name)
         for level, (depth, height, width) in enumerate(pyramid.shapes(self.shape)):
             sizes = {slice_file(path, "zarr", z, level).stat().st_size for z in range(depth)}
-            if sizes != {4 * height * width} or not (path / f"{level}/.zarray").exists():
+            plain = {self.dtype.itemsize * height * width}
+            are_right = all(sizes) if self.decoded_together else sizes == plain
+            if not (are_right and (path / f"{level}/.zarray").exists()):
                 return False
         return True
 
     def read_into(self, out: np.ndarray, first: int, first_row: int) -> None:
         for z, frame in enumerate(out, first):
             chunk = slice_file(Path(self.name), "zarr", z)
+            skipped = first_row * self.shape[2] * self.dtype.itemsize
             try:
                 with chunk.open("rb", buffering=0) as file:
-                    read_at(file.fileno(), frame, 4 * first_row * self.shape[2], str(chunk))
+                    if self.decoded_together:
+                        voxels = zstandard.decompress(file.read())
+                        frame.ravel()[:] = np.frombuffer(voxels, self.dtype, frame.size, skipped)
+                    else:
+                        read_at(file.fileno(), frame, skipped, str(chunk))
             except OSError as error:
                 raise NearhitError(f"cannot read {chunk}: {error.strerror}") from None
+            except (zstandard.ZstdError, ValueError) as error:
+                raise NearhitError(f"{chunk} is damaged: {error}") from None

@@ -1,5 +1,7 @@
 """What describes an output volume. Light to import."""
 
+import math
+from collections.abc import Mapping
 from pathlib import Path
 from typing import Any, Literal
 
@@ -8,6 +10,9 @@ import msgspec
 from nearhit.errors import NearhitError
 
 SaveFormat = Literal["h5", "tiff", "zarr"]
+Dtype = Literal["float32", "uint16", "float16"]
+STORAGE: dict[str, object] = {"dtype": "float32", "compress": False}
+"""The options that say how voxels are stored. Each is a label, unless it has this value."""
 
 SUFFIXES: dict[str, SaveFormat] = {".zarr": "zarr", ".tif": "tiff", ".tiff": "tiff"}
 SUFFIXES |= dict.fromkeys((".h5", ".hdf5", ".hdf", ".nxs"), "h5")
@@ -30,6 +35,35 @@ class VolumeSpec(msgspec.Struct, frozen=True):
     """The range of slices that is written, if not all. The others are zero."""
     replaces: str | None = None
     """The run whose volume `overwrite` was given for; empty if there was none. None allows any."""
+
+    @property
+    def dtype(self) -> str:
+        return str(self.parameters.get("dtype", "float32"))
+
+    @property
+    def voxel_bytes(self) -> int:
+        return 4 if self.dtype == "float32" else 2
+
+    @property
+    def is_compressed(self) -> bool:
+        return bool(self.parameters.get("compress")) and self.format != "tiff"
+
+    @property
+    def disk_bytes(self) -> int:
+        """The most that it takes while it is written, without a pyramid."""
+        return math.prod(self.shape) * self.voxel_bytes * (1 + self.is_compressed)
+
+    @property
+    def written_slices(self) -> range:
+        """The slab, or all if the zeros of an empty file stand for another value."""
+        return range(*(not self.parameters.get("add_offset") and self.slab) or self.shape[:1])
+
+
+def storage_of(labels: Mapping[str, object]) -> dict[str, object]:
+    """Those of a volume's labels, or of a command's options, that say how voxels are stored."""
+    return {
+        name: labels[name] for name, usual in STORAGE.items() if labels.get(name, usual) != usual
+    }
 
 
 def named_format(path: str) -> SaveFormat | None:

@@ -11,7 +11,6 @@ its own instead, which fences the earlier one as well, and keeps the rows that a
 
 import errno
 import glob
-import math
 import os
 import shutil
 import tempfile
@@ -29,15 +28,15 @@ from nearhit.cluster.disk import nfs
 from nearhit.cluster.disk.files import make_folder, sync_folder
 from nearhit.errors import NearhitError
 from nearhit.scans.frames import in_threads
-from nearhit.scans.volumes import pyramid
+from nearhit.scans.volumes import compressing, pyramid
 from nearhit.scans.volumes.formats import create_empty
 from nearhit.scans.volumes.reading import open_volume
-from nearhit.scans.volumes.spec import ITERATED_AGAIN, VolumeSpec
+from nearhit.scans.volumes.spec import ITERATED_AGAIN, VolumeSpec, storage_of
 from nearhit.scans.volumes.target import check_replaceable, doubtful_places, swap, target_of
 
 _SPARE_BYTES = 1 << 20
 _FORBIDDEN = (errno.EACCES, errno.EPERM, errno.EROFS)
-_VOLUME, _CLAIMED, _LAYOUT = "volume", "claimed", "layout"
+_VOLUME, _COMPRESSED, _CLAIMED, _LAYOUT = "volume", "compressed", "claimed", "layout"
 _BEFORE_RUNS = (_VOLUME, "written", "offset")
 """The draft of an early release, which had no folder for each run."""
 
@@ -72,6 +71,11 @@ class Draft(msgspec.Struct, frozen=True):
     @property
     def volume(self) -> Path:
         return self.folder / _VOLUME
+
+    @property
+    def finished(self) -> Path:
+        """What is published, once it is complete."""
+        return self.folder / _COMPRESSED if self.spec.is_compressed else self.volume
 
     @property
     def written(self) -> Path:
@@ -120,7 +124,8 @@ def check(spec: VolumeSpec, inputs: Iterable[str] = ()) -> None:
         with tempfile.TemporaryFile(dir=target.parent) as probe:
             probe.write(b"probe")
         levels = pyramid.shapes(spec.shape) if spec.format == "zarr" else [spec.shape]
-        needed = 4 * sum(map(math.prod, levels)) + _SPARE_BYTES
+        needed = sum(msgspec.structs.replace(spec, shape=each).disk_bytes for each in levels)
+        needed += _SPARE_BYTES
         held = _bytes_in(_stage(spec))
         free = shutil.disk_usage(target.parent).free
     if needed - held > free:
@@ -185,10 +190,8 @@ def is_published(spec: VolumeSpec, run: str) -> bool:
 def published_path(spec: VolumeSpec, run: str) -> str | None:
     """The name that this run has given the volume, if any. It may have failed just after."""
     nfs.refresh_way_to(target_of(spec))
-    places, own = (
-        chain([spec], doubtful_places(spec)),
-        _Labels(run, spec.pixel_size, spec.parameters.get(ITERATED_AGAIN)),
-    )
+    places, labels = chain([spec], doubtful_places(spec)), spec.parameters
+    own = _Labels(run, spec.pixel_size, labels.get(ITERATED_AGAIN), storage_of(labels))
     return next((place.path for place in places if _labels(place.path) == own), None)
 
 
@@ -213,12 +216,14 @@ class _Labels(NamedTuple):
     run: str = ""
     pixel_size: float | None = None
     iterated_again: str | None = None
+    storage: dict[str, object] | None = None
 
 
 def _labels(path: str) -> _Labels:
     if os.path.isfile(path) or os.path.isdir(path):
         with suppress(NearhitError), open_volume(path) as found:
-            return _Labels(found.run or "", found.pixel_size, found.parameters.get(ITERATED_AGAIN))
+            again, storage = found.parameters.get(ITERATED_AGAIN), storage_of(found.parameters)
+            return _Labels(found.run or "", found.pixel_size, again, storage)
     return _Labels()
 
 
@@ -253,7 +258,8 @@ def _take_over(earlier: Draft, draft: Draft, wanted: VolumeSpec, solve: str) -> 
     with suppress(OSError):
         if (layout := earlier.layout()).solve == solve and layout.spec == _as_stored(wanted):
             earlier.folder.rename(draft.folder)  # fails unless that is empty
-            if not draft.volume.exists() or _size_of(draft.volume) != layout.size:
+            is_unclaimed = draft.volume.exists() and not (draft.folder / _CLAIMED).exists()
+            if not is_unclaimed or _size_of(draft.volume) != layout.size:
                 _delete(draft.folder)
                 draft.folder.mkdir()
             sync_folder(draft.folder.parent)
@@ -286,6 +292,17 @@ def _create(draft: Draft, wanted: VolumeSpec, solve: str) -> None:
 
 
 @waits.on(waits.VOLUME)
+def compress(draft: Draft) -> None:
+    """Make the `finished` copy of a whole draft. It is made apart and renamed, like the draft."""
+    if not draft.finished.exists():
+        layout, made = draft.layout(), draft.folder / f"{_COMPRESSED}.{os.urandom(4).hex()}"
+        compressing.compress(layout.spec, draft.volume, layout.offset, made, draft.run)
+        in_threads(_sync, [made, *made.rglob("*")])
+        if not draft.finished.exists():  # another command may have made the same
+            made.rename(draft.finished)
+
+
+@waits.on(waits.VOLUME)
 def publish(draft: Draft, is_doubtful: bool = False) -> str:
     """Give a whole volume its name, or one that marks it as doubtful. Returns that path."""
     spec = _doubtful_place(draft.spec) if is_doubtful else draft.spec
@@ -296,12 +313,12 @@ def publish(draft: Draft, is_doubtful: bool = False) -> str:
         if not is_doubtful:
             _check_none_came_meanwhile(draft)
     except NearhitError as error:
-        raise NearhitError(f"{error} (the new volume is kept at {draft.volume})") from None
-    if draft.volume.is_dir() and os.path.lexists(target):
+        raise NearhitError(f"{error} (the new volume is kept at {draft.finished})") from None
+    if draft.finished.is_dir() and os.path.lexists(target):
         # Only one caller can claim it. A second swap would bring the old volume back.
-        swap(draft.volume.rename(draft.folder / _CLAIMED), target)
+        swap(draft.finished.rename(draft.folder / _CLAIMED), target)
     else:
-        draft.volume.rename(target)
+        draft.finished.rename(target)
     sync_folder(target.parent)
     shutil.rmtree(draft.folder / _CLAIMED, ignore_errors=True)  # the old volume, by now
     return spec.path
@@ -374,10 +391,14 @@ def _delete(path: Path) -> None:
     for folder, inner, files in os.walk(path):
         if {_VOLUME, _CLAIMED} & {*inner, *files}:
             inner.clear()
-            for name in (_VOLUME, _CLAIMED):  # in the order in which a volume has these names
-                with suppress(OSError):
-                    moved = Path(folder, name).rename(Path(folder, f"deleted {name}"))
-                    os.truncate(moved, 0)  # a writer that hangs would keep its room on the disk
+            # In the order in which a volume has these names.
+            for pattern in _VOLUME, f"{_COMPRESSED}.*", _COMPRESSED, _CLAIMED:
+                for each in (
+                    Path(folder).glob(pattern) if "*" in pattern else [Path(folder, pattern)]
+                ):
+                    with suppress(OSError):
+                        moved = each.rename(Path(folder, f"deleted {each.name}"))
+                        os.truncate(moved, 0)  # a writer that hangs would keep its room on the disk
     shutil.rmtree(path, ignore_errors=True)
     with suppress(OSError):
         path.unlink()

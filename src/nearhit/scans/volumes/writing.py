@@ -33,7 +33,7 @@ _DIRECT_FROM = 256 << 20
 
 
 class Block(NamedTuple):
-    """`values[y, z, x]` from the volume's row `y0` and slice `z0` on."""
+    """`values[y, z, x]` from the volume's row `y0` and slice `z0` on, as they are stored."""
 
     y0: int
     z0: int
@@ -60,13 +60,14 @@ class Writer:
         with explained(draft.spec):
             layout = draft.layout()
         self._spec, self._offset, self._levels = layout.spec, layout.offset, _levels(layout.spec)
-        self._slab = range(*layout.spec.slab or layout.spec.shape[:1])
+        self._slab = layout.spec.written_slices
+        self._dtype, self._size = layout.spec.dtype, layout.spec.voxel_bytes
         self._unsynced: set[Path] = set()
         self._committing, self._syncs_begun = threading.Lock(), 0
         self._failure: OSError | None = None
         # Writes of both kinds wait for each other, so nearly all must be able to go direct.
-        lines_fit = 4 * layout.spec.shape[2] % 512 == 0 and layout.offset % _PAGE == 0
-        self._direct = lines_fit and 4 * math.prod(layout.spec.shape) >= _DIRECT_FROM
+        lines_fit = self._size * layout.spec.shape[2] % 512 == 0 and layout.offset % _PAGE == 0
+        self._direct = lines_fit and self._size * math.prod(layout.spec.shape) >= _DIRECT_FROM
         self._one_file = threading.Lock() if layout.spec.format == "h5" else nullcontext()
         """Threads that write one file through the page cache would only spin on its lock."""
 
@@ -77,8 +78,12 @@ class Writer:
         if not inside or values.shape[2] != width:
             raise ValueError(f"{values.shape} at y = {y0}, z = {z0} don't fit {self._spec.shape}")
         slices = values.swapaxes(0, 1)
-        if slices.dtype != "<f4" or not slices.flags.c_contiguous or slices.ctypes.data % _PAGE:
-            (slices := page_aligned(slices.shape, "<f4"))[...] = values.swapaxes(0, 1)
+        if (
+            values.dtype != self._dtype
+            or not slices.flags.c_contiguous
+            or slices.ctypes.data % _PAGE
+        ):
+            np.copyto(slices := page_aligned(slices.shape, self._dtype), values.swapaxes(0, 1))
         part = pyramid.Rows(y0, z0, slices.swapaxes(0, 1))
         with explained(self._spec):
             for level in range(len(self._levels)):
@@ -112,7 +117,7 @@ class Writer:
         """The file that holds a slice, and the offset of its first voxel."""
         if self._spec.format == "h5":
             _, height, width = self._spec.shape
-            return self._volume, self._offset + 4 * z * height * width
+            return self._volume, self._offset + self._size * z * height * width
         return slice_file(self._volume, self._spec.format, z, level), self._offset
 
     def _write_level(self, level: int, rows: pyramid.Rows) -> None:
@@ -123,7 +128,8 @@ class Writer:
             files = [strips[None] if len(rows.values) == height else strips]
         for z, runs in enumerate(files, rows.z0):
             path, first = self._place(level, z)
-            offsets = range(first + 4 * rows.y0 * width, sys.maxsize, 4 * height * width)
+            line = self._size * width
+            offsets = range(first + rows.y0 * line, sys.maxsize, height * line)
             if level or not self._write_direct(path, runs, offsets):
                 self._write_through_cache(path, runs, offsets)
             self._unsynced.add(path)
@@ -149,7 +155,8 @@ class Writer:
                     os.posix_fadvise(file, offset, size, os.POSIX_FADV_DONTNEED)
 
     def complete(self) -> None:
-        """Raise unless all rows are committed, and make those of a pyramid that no writer could."""
+        """Raise unless all rows are committed. Then make those of a pyramid that no writer could,
+        and any compressed copy."""
         written, seams = np.zeros(self._spec.shape[1], bool), set()
         for start, stop in self._draft.committed():
             written[start:stop] = True
@@ -162,6 +169,8 @@ class Writer:
         for level, (depth, _, _) in enumerate(self._levels):
             if rows := pyramid.rows_across(seams - {0, len(written)}, level):
                 in_threads(partial(self._write_across_seams, level, rows), list(range(depth)))
+        if self._spec.is_compressed:
+            staging.compress(self._draft)
 
     def _write_across_seams(self, level: int, rows: Iterable[int], z: int) -> None:
         depth, height, width = finer = self._levels[level - 1]
@@ -170,9 +179,9 @@ class Writer:
             sources = [stack.enter_context(path.open("rb", buffering=0)) for path in paths]
             file = stack.enter_context(_opened(self._place(level, z)[0]))
             for y in rows:
-                block = np.empty((len(paths), min(2, height - 2 * y), width), "<f4")
+                block = np.empty((len(paths), min(2, height - 2 * y), width), self._dtype)
                 for source, into in zip(sources, block, strict=True):
-                    read_at(source.fileno(), into, 8 * y * width, source.name)
+                    read_at(source.fileno(), into, 2 * y * into[0].nbytes, source.name)
                 row = pyramid.halve(pyramid.Rows(2 * y, 2 * z, block.swapaxes(0, 1)), finer).values
                 _write_at(file, row, y * row.nbytes)
             os.fdatasync(file)
@@ -214,7 +223,7 @@ def _opened(path: Path, opener: Callable[[Path, int], int] = os.open) -> Iterato
 
 
 def _write_at(file: int, block: np.ndarray, offset: int) -> None:
-    write_at(file, np.ascontiguousarray(block, "<f4").data.cast("B"), offset)
+    write_at(file, np.ascontiguousarray(block).view(np.uint8).data.cast("B"), offset)
 
 
 @waits.on(waits.VOLUME)
