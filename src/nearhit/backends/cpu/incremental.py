@@ -62,6 +62,7 @@ class _Step(Misses):
         self, local: NodeRows, node: NodePlanes, descent: Descent, stiff: int, gain: float
     ) -> None:
         super().__init__(local, node)
+        assert descent.steps is not None
         self._steps, self._stiff, self._norm = descent.steps, stiff, node.operator.norm
         self._going = np.full(len(self.planes), gain)
         self._coming = np.where(self.planes < stiff, 1, self._norm) / (gain * descent.scale)

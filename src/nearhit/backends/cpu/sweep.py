@@ -97,7 +97,9 @@ class Sweep:
 
     def prox(self, band: Band) -> Prox:
         gradient, size, weight, momentum, nonnegative = self.recipe
-        descent = gradient.descent and gradient.descent.of_rows(band.rows)._replace(size=size)
+        if descent := gradient.descent:
+            steps = None if descent.steps is None else descent.steps[band.rows]
+            descent = Descent(descent.gradient[band.rows], size, steps, descent.scale)
         return Prox(band.state, weight, momentum, nonnegative, self._pool_for(band), descent)
 
     def step(

@@ -57,12 +57,15 @@ class Descent(NamedTuple):
 
     gradient: np.ndarray
     size: float
-    steps: np.ndarray
-    """Is given the change of `ahead`, times the `scale`, as half floats. Lines must be aligned."""
-    scale: float
+    steps: np.ndarray | None = None
+    """Is given the change of `ahead`, times the `scale`. Lines of half floats must be aligned."""
+    scale: float = 1.0
 
-    def of_rows(self, rows: slice) -> "Descent":
-        return self._replace(gradient=self.gradient[rows], steps=self.steps[rows])
+    def of_rows(self, rows: slice) -> tuple:
+        """As the native operators take it."""
+        steps = None if self.steps is None else self.steps[rows]
+        are_halves = steps is not None and steps.dtype == np.float16
+        return self.gradient[rows], self.size, steps, self.scale, are_halves
 
 
 class Prox:

@@ -8,7 +8,7 @@
  * The wavefront is one row of u, and the new dual along y of the row before it. A
  * band can be given the wavefront to start from, and can leave one for the next.
  *
- * Given the gradient, it takes that step too, and leaves the step of `ahead` as half floats.
+ * Given the gradient, it takes that step too, and can leave the step of `ahead`, in floats or halves.
  */
 #define DUAL_STEP (1.0f / 12)
 #define UNIT 32767.0f /* a dual vector of length 1 */
@@ -17,7 +17,7 @@ enum { SEAM_U, SEAM_PZ, SEAM_LINES };
 typedef struct {
     Lines lines;
     float weight, gain, floor, momentum;
-    Py_buffer *gradient, *steps; /* both or neither */
+    Py_buffer *gradient, *steps; /* the second only with the first */
     float size, scale;           /* their factors */
 } State;
 
@@ -119,7 +119,7 @@ typedef struct {
     float *py, *pz, *fresh;
     Line upcoming;
     int stores_dual, stores_x;
-    half *step;
+    void *step;
 } Front;
 
 /* The dual's step on one vector. Returns the new dual's divergence. */
@@ -144,6 +144,8 @@ INLINE vec step_dual(const State *s, Line line, const Front *f, vec *px_before, 
 /* The volume's step, given the new dual's divergence in `fresh`. */
 INLINE void step_x(const State s, Line line, const Front f, double sums[2], const int descends) {
     const idx n = s.lines.n;
+    half *const halves = s.steps && s.steps->itemsize == sizeof(half) ? f.step : NULL;
+    float *const floats = halves ? NULL : f.step;
     vec change = {0}, size = {0};
     EACH_VECTOR(
         prefetch((float *)f.upcoming.ahead + i, 1), prefetch((float *)f.upcoming.x + i, 1);
@@ -156,7 +158,8 @@ INLINE void step_x(const State s, Line line, const Front f, double sums[2], cons
         const vec ahead = value + s.momentum * step, moved = s.scale * (ahead - load_ahead(line, i, count));
         store_clipped((float *)line.x + i, 0, count, value);
         store_clipped((float *)line.ahead + i, 0, count, ahead);
-        if (descends) count == LANES ? stream_halves(f.step + i, moved) : store_halves(f.step + i, 0, count, moved);
+        if (descends && halves) count == LANES ? stream_halves(halves + i, moved) : store_halves(halves + i, 0, count, moved);
+        if (descends && floats) store_clipped(floats + i, 0, count, moved);
     )
     sums[0] += total(change), sums[1] += total(size);
 }
@@ -253,18 +256,19 @@ static void step_tile(const Tile *t, idx y, Py_buffer *edges[EDGES], float *work
     }
 }
 
-/* Reads (lines, (weight, momentum, nonnegative), (gradient, size, steps, scale) or None). */
+/* Reads (lines, (weight, momentum, nonnegative), (gradient, size, steps, scale, are halves) or None). The
+ * steps may be None. */
 static State take_state(Arrays *a, PyObject *description) {
     PyObject *lines = NULL, *descent = Py_None, *gradient, *steps;
     double weight = 0;
-    int nonnegative = 0;
+    int nonnegative = 0, halves = 0;
     State s = {0};
     a->failed = a->failed || !PyArg_ParseTuple(description, "O(dfp)O", &lines, &weight, &s.momentum, &nonnegative, &descent);
     const Lines l = s.lines = take_lines(a, lines, WRITE, "f");
-    if (descent != Py_None && !a->failed && !(a->failed = !PyArg_ParseTuple(descent, "OfOf", &gradient, &s.size, &steps, &s.scale))) {
+    if (descent != Py_None && !a->failed && !(a->failed = !PyArg_ParseTuple(descent, "OfOfp", &gradient, &s.size, &steps, &s.scale, &halves))) {
         s.gradient = TAKE(a, gradient, READ, "f", 1, l.count, l.nz, l.n);
-        s.steps = TAKE(a, steps, WRITE, "e", 1, l.count, l.nz, l.n);
-        require(a, is_aligned(s.steps, 1), "steps");
+        if (steps != Py_None) s.steps = TAKE(a, steps, WRITE, halves ? "e" : "f", 1, l.count, l.nz, l.n);
+        require(a, !halves || (s.steps && is_aligned(s.steps, 1)), "steps");
     }
     require(a, l.dual && l.count && l.n, "state");
     s.weight = weight / UNIT, s.floor = nonnegative ? 0 : -INFINITY;
