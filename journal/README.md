@@ -34,7 +34,7 @@ the `release` that first held the entry and, if something has taken its place, `
 | [State larger than memory](decisions/offloading/README.md) | 10 |
 | [The start and the end of a job](decisions/job/README.md) | 20 |
 | [Reading a scan](decisions/reading/README.md) | 7 |
-| [Real instruments](decisions/instruments/README.md) | 7 |
+| [Real instruments](decisions/instruments/README.md) | 8 |
 | [Checking the geometry](decisions/geometry/README.md) | 13 |
 | [The cache in users' solvers](decisions/own-solver/README.md) | 20 |
 | [The cache across nodes](decisions/cache-sharing/README.md) | 9 |

@@ -6,12 +6,13 @@ import tracemalloc
 import numpy as np
 import pytest
 
-from benchmarks import layered_scans, plain_scans, thin_slabs, varied_scans
+from benchmarks import layered_scans, plain_scans, thick_slabs, thin_slabs, varied_scans
 from benchmarks.geometry_checks import right_geometry, verdict
 from nearhit.checks.geometry.examine import Given
 from nearhit.lamino.geometry import make_geometry
 from nearhit.lamino.simulation import projector
 from nearhit.lamino.simulation.projector import Kind, shapes
+from nearhit.lamino.simulation.scan import Simulation
 from nearhit.recon.job.memory import MemoryNeeds
 from tests.lamino.open_cases import still
 from tests.lamino.samples import balls
@@ -52,6 +53,12 @@ def test_three_slices_too_few_at_each_face_stop_a_wide_plate_of_cells(seed):
     assert finding(scan) is None
     found = finding(scan, 1 - 5.9 / right.slab[0])
     assert found and found.cause == "slab"
+
+
+@pytest.mark.parametrize("phantom", ["chip", *still("its outer layers are faint", "board")])
+def test_a_quarter_too_few_slices_stop_a_wide_sample_in_a_binned_copy(phantom):
+    made = Simulation(phantom=phantom, size=320, sample_width=2.0)
+    assert thick_slabs.causes(made, (1.0, 0.75), None) == ["", "slab"]
 
 
 def test_a_sample_off_centre_is_told_so_and_offered_no_number_of_slices():

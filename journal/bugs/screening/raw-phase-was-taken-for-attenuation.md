@@ -36,6 +36,8 @@ The offsets do the harm to the density: they pass for a changing beam, whose lev
 
 **False stops.** None of 360 varied, barred and plain scans that were given as attenuation. Of 120 with an unblurred opaque pin on the axis, 8 at first: at 300 photons its edge is a step of about 2π in every view. Leaving out values that come again exactly in another view leaves 5.
 
+Such frames are now [unwrapped and levelled](../../decisions/instruments/levelling-phase.md) under `--normalised phase`, which the stop names.
+
 **Still open.** Without air, a ramp that is fixed or drifts slowly passes. A scan of over 256 MiB is searched in 48 views only.
 
 **Tests.** `tests/scans/test_raw_phase.py`.

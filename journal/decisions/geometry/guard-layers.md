@@ -74,4 +74,16 @@ The guards have the copy's resolution, so a thin slab in large frames is judged 
 | Up to the highest outer guard | 0 | 8 | 2 |
 | All | 0 | 8 | 1 |
 
-The last two columns count only scans that no earlier check had stopped. A quarter too few slices passes on 19 of those 20 chips under every rule.
+The last two columns count only scans that no earlier check had stopped. 
+
+## A miss that wasn't one
+
+"A quarter too few slices passes on 19 of 20 chips of 1024 columns" stood here as an open fault. But a simulated sample fills only 0.8 of its `--slices`.
+Three quarters of those, 192, cut 6 slices from each face of 205, and under 2 of them hold wires. The guards' energy ends at that face in every copy that was tried: binned by 3 to 10, from 124 to 512 views.
+Against the true thickness, a quarter too few stops all 20 chips and a tenth too few stops 19 (`benchmarks/thick_slabs.py`). A finer window at each face, which would read the scan again, was therefore dropped.
+
+That benchmark shows two real faults.
+
+- A board's outer quarter holds only pores of a tenth of the contrast, and can be cut off unnoticed. Their energy is 1% of the peak, under the streaks' 3 to 12%. It has a strict expected failure.
+- 4 of 10 wide chips are stopped with a quarter more slices than they need. Their finest layer has a ghost of 17 to 45% about five layers below it, which then lies in the guards.
+  Excusing energy behind an empty gap would also excuse a second sheet, so the false stop stays.

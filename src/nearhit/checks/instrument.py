@@ -7,7 +7,9 @@ from msgspec.structs import replace
 
 from nearhit.checks.declared_source import check_parallel_beam
 from nearhit.checks.declared_turns import check_declared_turns
+from nearhit.checks.levelling import with_levelling
 from nearhit.checks.raw_phase import check_raw_phase
+from nearhit.checks.screening import dropped_frames
 from nearhit.checks.screening.pixels import look_at_pixels
 from nearhit.checks.screening.screen import screen
 from nearhit.checks.screening.sweep import Readers, read_here
@@ -38,6 +40,7 @@ def corrected(
     """The scan after `screen`, with its shifts and its phase filter among its corrections.
 
     Declared translations that can't be used are left alone without `checks`, or if a job `aligns`.
+    Phase is levelled instead.
     """
     length, declared = phase_filter(scan.source, scan.layout)
     given_shifts(scan)  # a mistake in the file need not wait for the screening
@@ -45,7 +48,11 @@ def corrected(
         check_declared_turns(scan)
         check_parallel_beam(scan)
         check_raw_phase(scan, fingerprint)
-    scan = screen(scan, checks, fingerprint, tilt, readers)
+    if scan.source.holds_phase:
+        dropped_frames.check(scan)
+        scan = with_levelling(scan, checks)
+    else:
+        scan = screen(scan, checks, fingerprint, tilt, readers)
     corrections = _with_exclusions(scan)
     notes = [f"took {value} from {origin}" for value, origin in declared]
     if (shifts := given_shifts(scan)) is None:
@@ -115,7 +122,7 @@ def _dead_where_the_band_moves(
     )
     rows, height = scan.projections.rows, scan.projections.stack.shape[1]
     start, end = max(rows.start + min(down, 0), 0), min(rows.stop + max(down, 0), height)
-    if end - start == len(rows):
+    if end - start == len(rows) or scan.source.holds_phase:
         return ()
     wider = Scan(replace(scan.source, start_row=start, end_row=end), scan.layout)
     with np.errstate(all="ignore"):

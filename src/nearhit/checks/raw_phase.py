@@ -62,31 +62,50 @@ def check_raw_phase(scan: Scan, for_a_job: bool = True) -> None:
         with np.errstate(all="ignore"):
             frame[masked | ~np.isfinite(frame)] = np.nan
             # What an opaque part or a dead pixel is clipped to comes again, unlike noisy phase.
-            free = np.where(frame == (last if view == views[0] else first), np.nan, frame)
-            span = np.fmax.reduce(free, axis=None) - np.fmin.reduce(free, axis=None)
-            steps = [_steps(free, span, period) for period in _PERIODS]
+            steps = _all_steps(
+                np.where(frame == (last if view == views[0] else first), np.nan, frame)
+            )
             known = frame[frame == frame]
             is_centred = known.size and abs(known.mean(dtype="f8")) < _ZERO_MEAN * known.std()
             return _Measured(steps, _patch_means(frame), bool(is_centred))
 
     measured = dict(zip(views, in_threads(measure, list(views)), strict=True))
-    steps = np.sum([each.steps for each in measured.values()], axis=0)
-    for name, counts in zip(_PERIODS.values(), steps.tolist(), strict=True):
-        if _is_wrapped(*counts):
-            raise _error(scan, f"wrapped phase: neighbouring pixels jump by {name}", "Unwrap it")
+    if period := _period([each.steps for each in measured.values()]):
+        raise _error(scan, f"wrapped phase: neighbouring pixels jump by {period}")
     if min(frames.frame_shape) < _PATCHES or not len(triples):
         return
     patches = np.array([[measured[view].patches for view in triple] for triple in triples.tolist()])
     if fault := _offsets_and_ramps(patches, all(each.is_centred for each in measured.values())):
-        remedy = "Level the views so that air would be 0 in all of them"
-        raise _error(scan, f"phase with {fault}", remedy)
+        raise _error(scan, f"phase with {fault}")
 
 
-def _error(scan: Scan, content: str, remedy: str) -> NearhitError:
+def check_unwrapped(scan: Scan, frames: list[np.ndarray]) -> None:
+    """Stop if views of phase still jump after they have been unwrapped."""
+    if period := _period([_all_steps(frame) for frame in frames]):
+        raise NearhitError(
+            f"the phase in {scan.source.path} jumps by {period} between neighbouring pixels, and "
+            "can't be unwrapped. Give it in radians, either wrapped into one turn or unwrapped "
+            "throughout, with a --mask of any places that are only noise. Or pass --no-checks"
+        )
+
+
+def _error(scan: Scan, content: str) -> NearhitError:
     return NearhitError(
         f"the frames of {scan.source.path} seem to hold {content}. As attenuation they would give "
-        f"a wrong volume. {remedy}, or pass --no-checks to solve the frames as they are"
+        "a wrong volume. Pass --normalised phase for radians, which unwraps and levels them, "
+        "--normalised complex for the waves themselves, or --no-checks to solve them as they are"
     )
+
+
+def _all_steps(frame: np.ndarray) -> list[list[int]]:
+    span = np.fmax.reduce(frame, axis=None) - np.fmin.reduce(frame, axis=None)
+    return [_steps(frame, span, period) for period in _PERIODS]
+
+
+def _period(steps: list[list[list[int]]]) -> str:
+    """The name of the one by which some frames jump, from `_all_steps` of each. Empty for none."""
+    totals = zip(_PERIODS.values(), np.sum(steps, axis=0).tolist(), strict=True)
+    return next((name for name, counts in totals if _is_wrapped(*counts)), "")
 
 
 def _neighbouring_views(angles: np.ndarray, places: int) -> np.ndarray:

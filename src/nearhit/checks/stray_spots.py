@@ -57,6 +57,8 @@ def with_spots(scan: Scan, for_a_job: bool = True) -> Scan:
     """The scan, with corrections for any stray spots in its projections and references."""
     if scan.layout.format == "recipe" or min(scan.projections.frame_shape) < spots.SMALLEST_SIDE:
         return scan
+    if scan.source.holds_phase:
+        return scan
     with suppress(NearhitError), np.errstate(all="ignore"):  # whoever needs a bad frame is told
         return _with_spots_of_projections(_with_spots_of_lone_references(scan), for_a_job)
     return scan

@@ -33,6 +33,18 @@ class Spots(msgspec.Struct, frozen=True):
     """That of the open beam, above which they must stand out."""
 
 
+class Levelling(msgspec.Struct, frozen=True):
+    """How phase becomes line integrals: it loses the plane that fits its `air`, or else itself."""
+
+    sign: int
+    """That of matter's phase."""
+    is_strict: bool
+    """Whether a view that can't be unwrapped is an error."""
+    air: tuple[Block, ...] = ()
+    level: float = 0.0
+    """What is then added, if no air shows the true level."""
+
+
 class Corrections(msgspec.Struct, frozen=True):
     """The changes that make a scan usable. A clean scan has none."""
 
@@ -66,6 +78,12 @@ class Corrections(msgspec.Struct, frozen=True):
     """Whether bright spots are also taken out of a lone flat or dark, and of many in one pixel."""
     masked: bool = False
     """Whether the pixels that the options or the file's own mask name are dead too."""
+    levelling: Levelling | None = None
+
+    @property
+    def is_relative(self) -> bool:
+        """Whether the views have lost their true level."""
+        return bool(self.levelling and not self.levelling.air)
 
     @property
     def has_gaps(self) -> bool:

@@ -87,8 +87,16 @@ def _write(file: h5py.File, name: str, array: np.ndarray) -> None:
         dataset[index] = part
 
 
+def _is_complex(frames: object) -> bool:
+    return isinstance(frames, np.ndarray) and frames.dtype.kind == "c" and not np.ma.isMA(frames)
+
+
 def _checked(given: dict[str, Any]) -> dict[str, np.ndarray]:
-    arrays = {name: real_array(name, each) for name, each in given.items() if each is not None}
+    arrays = {
+        name: each if name == "scan" and _is_complex(each) else real_array(name, each)
+        for name, each in given.items()
+        if each is not None
+    }
     if (frames := arrays["scan"]).ndim != 3 or not frames.size:
         raise BadArgument(
             f"scan must be a path, or frames as [angle, row, col], not of the shape {frames.shape}"

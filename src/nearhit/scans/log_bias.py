@@ -26,7 +26,7 @@ _TINY_PHOTON = 1e-9  # with any photon, a preparer takes no noise for bad pixels
 
 def without_log_bias(scan: Scan) -> Scan:
     """The scan with half a photon among its corrections, if that matters. It has none yet."""
-    if scan.source.normalised == "attenuation" or scan.width < 3 or len(scan.angles) < 2:
+    if not scan.source.holds_light or scan.width < 3 or len(scan.angles) < 2:
         return scan
     first, second = _neighbouring_views(scan)
     light = _patch_means((first + second) / 2)

@@ -20,8 +20,15 @@ from nearhit.scans.frames import Frames
 from nearhit.scans.phase_filter import phase_filter
 from nearhit.scans.prepare import stripes
 from nearhit.scans.prepare.foreign_rows import without_foreign_rows
+from nearhit.scans.prepare.phase_frames import UNWRAPPING_BYTES
 from nearhit.scans.prepare.pixel_values import why_no_flats
-from nearhit.scans.prepare.references import References, Strays, measure_references, with_more_rows
+from nearhit.scans.prepare.references import (
+    References,
+    Strays,
+    level_weights,
+    measure_references,
+    with_more_rows,
+)
 from nearhit.scans.read.angles import projection_angles
 from nearhit.scans.read.layout import Layout, Mask
 from nearhit.scans.source import ScanSource, absolute, selected_range
@@ -75,6 +82,11 @@ class Scan:
         self.darks = self._cropped(layout.darks, "dark")
         if self.flats is None and source.normalised is None:
             raise NearhitError(why_no_flats(source.path, self.projections))
+        if source.normalised == "complex" and self.projections.stack.dtype.kind != "c":
+            raise NearhitError(
+                f"{self.projections.stack.name} holds real numbers. Pass --normalised phase if "
+                "they are radians, or an HDF5 dataset of complex ones"
+            )
         angles = projection_angles(layout, chosen, source)
         self._chosen_angles, self.angles_origin = angles.values, angles.origin
         self.angles = angles.values[self.numbers - chosen.start]
@@ -132,9 +144,10 @@ class Scan:
 
     @property
     def decoding_bytes(self) -> int:
-        """The most that any of its stacks needs. HDF5 decodes one chunk at a time."""
+        """For its stacks, and for unwrapping. HDF5 decodes one chunk at a time."""
+        unwrapping = UNWRAPPING_BYTES * math.prod(self._read.frame_shape) * self.source.holds_phase
         parts = self.projections, self.flats, self.darks
-        return max(frames.stack.decoding_bytes for frames in parts if frames)
+        return unwrapping + max(frames.stack.decoding_bytes for frames in parts if frames)
 
     def axis(self, unbinned_column: float | None = None) -> float:
         """The rotation axis as a column of prepared frames. None means the detector's middle."""
@@ -178,6 +191,7 @@ class Scan:
             corrections.dead,
             corrections.masked,
             corrections.spotted_references,
+            corrections.levelling,
         )
 
     @cached_property
@@ -211,6 +225,11 @@ class Scan:
                     views = (self.read_raw(at, at + 1)[0] for at in spread.tolist())
                     found = without_foreign_rows(found, views, Paganin(length))
                 found = found.in_whole_bins(self.source.bin_factor)
+            if levelling := self._corrections.levelling:
+                weights = level_weights(levelling, self._read)[self._view]
+                found = msgspec.structs.replace(
+                    found, shape=weights.shape, level_weights=weights.tobytes()
+                )
             self._references = found
         return self._references
 
@@ -248,6 +267,8 @@ class Scan:
             digest.update(np.packbits(self.mask.marks).data)
         if corrections.spots or corrections.spotted_references:
             digest.update(repr((corrections.spots, corrections.spotted_references)).encode())
+        if corrections.levelling:
+            digest.update(repr(corrections.levelling).encode())
         if any(changes):
             digest.update(msgspec.msgpack.encode(changes))
         return digest.hexdigest()

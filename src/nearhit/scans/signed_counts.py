@@ -49,7 +49,7 @@ def unwrapped(layout: Layout, source: ScanSource) -> Layout:
     """The layout with its signed frames read as unsigned, if their values have wrapped round."""
     parts = {"projections": layout.projections, "flats": layout.flats, "darks": layout.darks}
     signed = {name: frames for name, frames in parts.items() if frames and _is_short(frames)}
-    if source.normalised == "attenuation" or not signed.keys() - {"darks"}:
+    if not source.holds_light or not signed.keys() - {"darks"}:
         return layout
     chosen = selected_range(
         source.start_proj, source.end_proj, len(layout.projections), "--{}-proj", "projections"

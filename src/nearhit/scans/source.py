@@ -13,7 +13,7 @@ from nearhit.scans.corrections import Corrections
 from nearhit.scans.exclusions import NO_MASK, parse_blocks, parse_projections, projections_text
 
 AngleUnits = Literal["degrees", "radians"]
-Normalised = Literal["transmission", "attenuation"]
+Normalised = Literal["transmission", "attenuation", "phase", "complex"]
 Flip = Literal["none", "left-right", "up-down", "both"]
 Beam = Literal["steady", "changing"]
 PhaseMethod = Literal["none", "paganin"]
@@ -69,6 +69,16 @@ class ScanSource(msgspec.Struct, frozen=True):
     dead_blocks: str | None = None
     skip_proj: str | None = None
     air: str | None = None
+    phase_sign: Literal["positive", "negative"] | None = None
+
+    @property
+    def holds_phase(self) -> bool:
+        return self.normalised in ("phase", "complex")
+
+    @property
+    def holds_light(self) -> bool:
+        """Whether the frames are counts or transmission, whose logarithm is solved."""
+        return self.normalised in (None, "transmission")
 
     @property
     def bin_factor(self) -> int:
@@ -130,10 +140,15 @@ class ScanSource(msgspec.Struct, frozen=True):
                 raise NearhitError(f"{given[0]} needs --retrieve-phase-method paganin")
         elif not source.retrieve_phase_delta_beta:
             raise NearhitError("Paganin's filter needs the sample's --retrieve-phase-delta-beta")
-        elif source.normalised == "attenuation":
+        elif not source.holds_light:
             raise NearhitError(
-                "--retrieve-phase-method needs counts or transmission, not --normalised attenuation"
+                "--retrieve-phase-method needs counts or transmission, not --normalised "
+                f"{source.normalised}"
             )
+        if source.phase_sign and not source.holds_phase:
+            raise NearhitError("--phase-sign needs --normalised phase or complex")
+        if source.beam == "changing" and source.holds_phase:
+            raise NearhitError("phase doesn't depend on the beam, so leave out --beam changing")
         if source.air is not None:
             parse_air(source.air)
             if source.beam == "steady":

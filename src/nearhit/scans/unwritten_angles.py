@@ -82,7 +82,9 @@ def _apart(first: np.ndarray, second: np.ndarray) -> np.ndarray:
 
 def _patches(scan: Scan, index: int) -> np.ndarray:
     """A frame's sums over patches, which hold little noise."""
-    sums = np.nan_to_num(scan.read_raw(index, index + 1)[0].astype(float), posinf=0, neginf=0)
+    frame = scan.read_raw(index, index + 1)[0]
+    frame = np.abs(frame) if frame.dtype.kind == "c" else frame
+    sums = np.nan_to_num(frame.astype(float), posinf=0, neginf=0)
     for axis, length in enumerate(sums.shape):
         sums = np.add.reduceat(sums, np.arange(0, length, max(1, length // _PATCHES)), axis)
     return sums.ravel()

@@ -62,7 +62,7 @@ def look_at_views(
 
 def _keeps_fringes(scan: Scan, preparer: Preparer) -> bool:
     """Not if its phase is retrieved, or its frames may be phases."""
-    return not (preparer.chain.phase_length or scan.source.normalised == "attenuation")
+    return scan.source.holds_light and not preparer.chain.phase_length
 
 
 def fringe_light(scan: Scan, preparer: Preparer, tilt: float) -> float:

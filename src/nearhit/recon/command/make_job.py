@@ -67,8 +67,9 @@ def make_job(
     )
     outline = outline_of(options.sample_width, scan.pixel_size, source.bin_factor)
     check_outline(outline, found, options.lamino_angle, scan.width)
+    is_relative = bool(source.corrections and source.corrections.is_relative)
     if not (direct or options.no_checks):
-        if options.sample_width is None:
+        if options.sample_width is None and not is_relative:
             ask_for_outline(found, options.lamino_angle)
         ask_if_too_wide(outline, found, options.lamino_angle, scan.width)
     geometry = msgspec.structs.replace(geometry, is_part=is_part, outline=outline)
@@ -101,7 +102,7 @@ def make_job(
         geometry,
         options.tv_weight,
         options.iterations,
-        not (options.allow_negative or has_no_level),
+        not (options.allow_negative or has_no_level or is_relative),
         None if options.no_cache else tolerance,
     )
     if direct:

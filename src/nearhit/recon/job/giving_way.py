@@ -24,7 +24,8 @@ _TO_AN_OPTION = {
 }
 _TO_A_VALUE = (
     ("retrieve_phase_method", "none", _PHASE),
-    ("normalised", "attenuation", _PHASE),
+    *(("normalised", kind, _PHASE) for kind in ("attenuation", "phase", "complex")),
+    *(("normalised", kind, ("phase_sign",)) for kind in ("attenuation", "transmission")),
     ("beam", "steady", ("air",)),
     ("dark_path", "none", ("dark_file_name",)),
 )

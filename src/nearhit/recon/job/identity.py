@@ -49,6 +49,7 @@ IN_IDENTITY: dict[str, Any] = {
     "out_on_nodes": False,
     "beam": None,
     "air": None,
+    "phase_sign": None,
     "shifts_file": None,
     "mask": None,
     "dead_blocks": None,

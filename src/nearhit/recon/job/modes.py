@@ -61,6 +61,12 @@ _MODES = (
         _REFERENCES,
         chosen_by=("normalised",),
     ),
+    _Mode(
+        lambda given: given.get("normalised") in ("phase", "complex"),
+        "phase doesn't show how many photons a ray had",
+        ("ray_weights",),
+        chosen_by=("normalised",),
+    ),
     _Mode(lambda given: _is_tiff(given["path"]), "a TIFF scan has no datasets", _DATASETS),
     _Mode(
         _from_tiff("flat"),

@@ -121,11 +121,22 @@ class PreparedJob:
         return source.corrections.level_views or None
 
     @property
+    def has_lost_its_level(self) -> bool:
+        """Whether its views are phase that no air levels."""
+        corrections = self.spec.source.corrections
+        return bool(corrections and corrections.is_relative)
+
+    @property
     def has_relative_densities(self) -> bool:
         return is_wide_and_level(self.spec.survey, self.geometry) and not self.geometry.outline
 
     @property
     def density_notice(self) -> str:
+        if self.has_lost_its_level:
+            return (
+                "no air shows the phase's level, so the volume's densities are relative: its "
+                "contrasts hold, but its mean and any even slope across it are arbitrary"
+            )
         if not self.has_relative_densities:
             return ""
         return (
@@ -203,7 +214,9 @@ class PreparedJob:
             used["rotation_axis_unchecked"] = True
         if (whole := self.measured_slices) is not None:
             used["measured_slices"] = [whole.start, whole.stop] if whole else [0, 0]
-        if self.has_relative_densities:
+        if self.has_lost_its_level:
+            used["relative_densities"] = True
+        elif self.has_relative_densities:
             used["mean_density_estimated"] = True
         return tuple(
             replace(

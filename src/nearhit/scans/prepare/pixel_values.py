@@ -260,5 +260,5 @@ def why_no_flats(path: str, projections: Frames) -> str:
     choice = found or "transmission if air is 1 in them, or --normalised attenuation if it is 0"
     return (
         f"{problem}; pass --flat-file-name or --flat-path, or, as the frames seem to be corrected "
-        f"already, --normalised {choice}"
+        f"already, --normalised {choice}. Ptychographic phase needs --normalised phase"
     )

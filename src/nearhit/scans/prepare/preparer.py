@@ -9,7 +9,8 @@ from typing import Protocol
 import numpy as np
 
 from nearhit.errors import NearhitError
-from nearhit.scans.corrections import Corrections, ShiftTable
+from nearhit.scans.corrections import Corrections, Levelling, ShiftTable
+from nearhit.scans.prepare.phase_frames import unwrapped, without_plane
 from nearhit.scans.prepare.pixel_values import equal_to
 from nearhit.scans.prepare.references import References
 from nearhit.scans.prepare.repair import BlankFrame, Repairer
@@ -39,7 +40,7 @@ def chain_for(source: ScanSource, shifts: ShiftTable = ()) -> Chain:
         filters.append(Binning(source.bin_factor))
     if corrections.phase_length:
         filters.append(Paganin(corrections.phase_length / source.bin_factor))
-    if source.normalised != "attenuation":
+    if source.holds_light:
         if corrections.photon:
             filters += [HalfPhoton(corrections.photon, corrections.flat_bias), AboveZero()]
         elif source.binning:
@@ -84,7 +85,7 @@ class Preparer:
         self._source = source
         self.chain = chain_for(source)
         self._factor = source.bin_factor
-        self._take_log = source.normalised != "attenuation"
+        self._take_log = source.holds_light
         self._corrections = source.corrections or Corrections()
         self.spare_rows = self._corrections.spare_rows
         self._beam = np.array(self._corrections.beam, np.float32)
@@ -112,6 +113,8 @@ class Preparer:
         elif references.response:
             dead = references.frame(references.response) == 0
         self._dead = dead
+        if self._corrections.levelling:
+            self._level_weights = references.frame(references.level_weights)
         gaps = self._corrections.has_gaps
         fringes = self._corrections.phase_length > 0
         averaged = is_averaged(source) or self._corrections.photon > 0
@@ -149,11 +152,17 @@ class Preparer:
 
     def _mend(self, raw: np.ndarray, out: np.ndarray, first: int | None) -> int:
         """Correct and repair into `out`, and count the pixels that were repaired."""
-        self._correct(raw, out, first or 0)
+        if levelling := self._corrections.levelling:
+            self._level(levelling, raw, out, first)
+        else:
+            self._correct(raw, out, first or 0)
         try:
             repaired = self._repairer.repair(out)
         except BlankFrame as blank:
-            raise self._blank(None if first is None else first + blank.index) from None
+            raise NearhitError(
+                f"{self._named(first, blank.index)} is blank (no signal above the dark); "
+                "leave it out with --skip-proj"
+            ) from None
         if spots := self._corrections.spots:
             repaired += sum(remove_spots(frame, spots, not self._take_log) for frame in out)
         return repaired
@@ -196,14 +205,18 @@ class Preparer:
             for value in self._corrections.gap_values:
                 out[equal_to(raw, value)] = np.nan
 
-    def _blank(self, index: int | None) -> NearhitError:
+    def _level(self, how: Levelling, raw: np.ndarray, out: np.ndarray, first: int | None) -> None:
+        for index, frame in enumerate(raw):
+            name = self._named(first, index) if how.is_strict else ""
+            phase = unwrapped(frame, self._dead, name)
+            out[index] = how.sign * without_plane(phase, self._level_weights) + how.level
+
+    def _named(self, first: int | None, index: int) -> str:
+        """A projection of a batch, by its number in the files."""
         which = "a projection"
-        if index is not None:
-            index += self._source.start_proj
+        if first is not None:
+            index += first + self._source.start_proj
             for dropped in sorted(self._corrections.dropped("projection")):
                 index += dropped <= index
             which = f"projection {index}"
-        return NearhitError(
-            f"{which} of {self._source.path} is blank (no signal above the dark); "
-            "leave it out with --skip-proj"
-        )
+        return f"{which} of {self._source.path}"

@@ -7,7 +7,7 @@ import msgspec
 import numpy as np
 
 from nearhit.errors import NearhitError
-from nearhit.scans.corrections import Block
+from nearhit.scans.corrections import Block, Levelling
 from nearhit.scans.frames import Frames, in_threads, thread_count
 from nearhit.scans.prepare.pixel_values import few_of, find_gaps
 from nearhit.scans.prepare.spotted_references import (
@@ -43,6 +43,8 @@ class References(msgspec.Struct, frozen=True):
     """Those of the rows that they may draw on."""
     variance: float = 0.0
     """That of the noise in the mean flat, relative to its signal. 0 for a single flat."""
+    level_weights: bytes = b""
+    """For phase: how much each pixel counts in the plane that a view loses."""
 
     def frame(self, stored: bytes) -> np.ndarray:
         return np.frombuffer(stored, "<f4").reshape(self.shape)[slice(*self.lit)]
@@ -98,6 +100,12 @@ def measure_references(
     )
 
 
+def level_weights(levelling: Levelling, frames: Frames) -> np.ndarray:
+    """In the rows of these frames, as they are stored. Without air there, all pixels count."""
+    weights = 1 - _without(levelling.air, np.ones(frames.frame_shape), frames.rows)
+    return np.asarray(weights if weights.any() else weights + 1, "<f4")
+
+
 def with_more_rows(
     own: References,
     rows: range,
@@ -115,6 +123,7 @@ def with_more_rows(
         chosen, wider = np.isin(rows, projections.rows), replace(projections, rows=rows)
         frames, own_flats = few_of(wider, 3), flats and replace(flats, rows=rows)
         gaps = np.zeros(wider.frame_shape, bool)  # screening has seen only the chosen rows
+        frames = np.abs(frames) if frames.dtype.kind == "c" else frames
         for marked in find_gaps(frames, few_of(own_flats, 3) if own_flats else None).values():
             gaps[~chosen] |= marked[~chosen]
         if own_flats is None:

@@ -28,7 +28,7 @@ _OBLONG = 0.01
 
 def read_layout(file: h5py.File, source: ScanSource) -> Layout:
     data_path, key_path = _locate(file, _rooted(source.data_path), _rooted(source.image_key_path))
-    stack = Hdf5Stack(hdf5.require(file, data_path, "--data-path"))
+    stack = Hdf5Stack(hdf5.require(file, data_path, "--data-path"), source.normalised == "complex")
     keys = _image_keys(file, key_path, stack) if key_path else None
     projections = Frames.of(stack, None if keys is None else np.flatnonzero(keys == 0))
     if not len(projections):

@@ -37,12 +37,14 @@ def _declared_order(dataset: h5py.Dataset) -> tuple[int, ...] | None:
 class Hdf5Stack(Stack):
     """A dataset of one frame or many. `reordered` says that it is not `[frame, row, col]`."""
 
-    def __init__(self, dataset: h5py.Dataset) -> None:
-        self.name = hdf5.describe(dataset)
-        if dataset.ndim not in (2, 3) or dataset.dtype.kind not in "uif" or not dataset.size:
+    def __init__(self, dataset: h5py.Dataset, may_be_complex: bool = False) -> None:
+        self.name, kinds = hdf5.describe(dataset), "uifc" if may_be_complex else "uif"
+        if dataset.ndim not in (2, 3) or dataset.dtype.kind not in kinds or not dataset.size:
             raise NearhitError(
                 f"{self.name} is not a stack of real frames: "
                 f"its shape is {dataset.shape} and its type {dataset.dtype}"
+                + ". Complex projections need --normalised complex"
+                * (dataset.dtype.kind == "c")
             )
         order = _declared_order(dataset)
         self.is_transposed = None if order is None else order[1] > order[2]
@@ -55,7 +57,9 @@ class Hdf5Stack(Stack):
         self.paths = self._storage.paths
         if self._storage.largest_chunk > BATCH_BYTES:
             self.decoding_bytes = _DECODING * self._storage.largest_chunk
-        self.dtype = dataset.dtype.newbyteorder("=")
+        self.dtype = (
+            np.dtype("c8") if dataset.dtype.kind == "c" else dataset.dtype.newbyteorder("=")
+        )
         self._dataset = dataset
         self._file = dataset.file
         self._descriptor = self._file.id.get_vfd_handle()
