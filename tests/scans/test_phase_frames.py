@@ -142,6 +142,7 @@ def test_named_air_levels_what_shows_it_at_one_side(tmp_path):
     assert np.abs(prepared(tmp_path, wrapped(lines), air="0:8")[0] - lines).max() < 0.03
     with pytest.raises(NearhitError, match="must be air"):
         prepared(tmp_path, wrapped(lines), air="40:60")
+    assert prepared(tmp_path, wrapped(lines), checks=False, air="40:60")[1].levelling.air
 
 
 def test_without_air_the_sign_is_asked_for_unless_absorption_shows_it(tmp_path):

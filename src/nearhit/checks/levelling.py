@@ -45,7 +45,7 @@ def with_levelling(scan: Scan, checks: bool) -> Scan:
     cells = _Cells(scan, views, padding | scan.masked_pixels(), checks)
     if checks:
         check_unwrapped(scan, [cells.phase(view) for view in views[:: len(views) // 3 or 1]])
-    if (air := _air(scan, cells)) is not None:
+    if (air := _air(scan, cells, checks)) is not None:
         blocks = as_blocks(cells.in_pixels(air), first_row)
         levelling = Levelling(_sign_in_air(scan, cells.levelled(air), checks), checks, air=blocks)
         note = f"levelled each view's phase on the air in {air.mean():.0%} of the frame"
@@ -127,7 +127,7 @@ class _Cells:
         return self._sums(marks) > 0
 
 
-def _air(scan: Scan, cells: _Cells) -> np.ndarray | None:
+def _air(scan: Scan, cells: _Cells, checks: bool) -> np.ndarray | None:
     """The cells that lie in one plane in every view, with those at both sides or those named."""
     known = np.isfinite(cells.phases).mean(axis=0) > 0.5
     if is_named := scan.source.air is not None:
@@ -153,10 +153,12 @@ def _air(scan: Scan, cells: _Cells) -> np.ndarray | None:
         for places, size in zip(np.nonzero(air), air.shape, strict=True)
     )
     if is_named and not is_air:
+        if seeds[0].any() and not checks:
+            return np.asarray(seeds[0])
         raise NearhitError(
             f"--air {scan.source.air} can't level the phase of {scan.source.path}. It must be air "
             f"in every view, and air must reach over {_LEAST_AIR_REACH:.0%} of the frame each way. "
-            "Leave it out for relative densities"
+            "Leave it out for relative densities, or pass --no-checks to level on it as it is"
         )
     return _without_rim(air, known) if is_air else None
 

@@ -44,6 +44,9 @@ PHASE = {"retrieve_phase_method": "paganin", "retrieve_phase_delta_beta": 9.0, "
 PHASE |= {"energy": 20.0, "propagation_distance": 5.0}
 OTHER_JOB = {
     "air": ({}, {"air": "0:4"}),
+    "phase_sign": tuple(
+        RAW | {"normalised": "phase", "phase_sign": sign} for sign in ("positive", "negative")
+    ),
     "path": ({}, {"path": "other.h5"}),
     "flat_file_name": ({}, {"flat_file_name": "references.h5"}),
     "dark_file_name": ({}, {"dark_file_name": "references.h5"}),

@@ -36,10 +36,7 @@ _HELP: dict[str, dict[str, tuple[str | None, str]]] = {
         "bright_ratio": ("RATIO", "The flats' exposure over the projections', if not the file's."),
         "dark_current": (None, "The darks don't grow with the exposure, so suit any."),
         "beam": (None, "Whether the beam changed, if no monitor or air shows that."),
-        "air": (
-            "X0:X1[,Y0:Y1]",
-            "Unbinned columns and rows of air, for the beam's or phase's level.",
-        ),
+        "air": ("X0:X1[,Y0:Y1]", "Unbinned columns and rows of air, which level the views."),
         "flip": (None, "How the stored frames are flipped, if the file doesn't say or is wrong."),
         "pixel_size": ("MICRONS", "The size of an unbinned pixel at the sample."),
     },

@@ -110,7 +110,8 @@ def _residues(phase: np.ndarray) -> int:
 
 def _cuts(phase: np.ndarray) -> int:
     """The neighbouring pairs that differ by over half a turn."""
-    return sum(np.count_nonzero(np.abs(np.diff(phase, axis=axis)) > math.pi) for axis in (0, 1))
+    steps = (np.abs(np.diff(phase, axis=axis)) for axis in (0, 1))
+    return sum(int(np.count_nonzero(each > math.pi)) for each in steps)
 
 
 def without_plane(phase: np.ndarray, weights: np.ndarray) -> np.ndarray:
