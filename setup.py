@@ -9,7 +9,9 @@ from setuptools import Extension, setup
 X86_FLAGS = {
     "_lanes8": ["-mavx2", "-mfma", "-mf16c"],
     "_lanes16": ["-mavx512f", "-mavx512bw", "-mavx512dq", "-mavx512vl", "-mfma"],
+    "_codes8": ["-mavx2", "-mfma", "-mbmi2"],
 }
+X86_FLAGS["_codes16"] = [*X86_FLAGS["_lanes16"], "-mavx512vbmi2", "-mbmi2"]
 
 setup(
     ext_modules=[

@@ -96,21 +96,16 @@ def test_marks_that_have_moved_within_a_tables_piece_are_found():
         assert table.is_sound(moved, 0) == np.array_equal(moved, kept)
 
 
-def crc32c(data):
-    crc = 0xFFFFFFFF
-    for byte in data:
-        crc ^= byte
-        for _ in range(8):
-            crc = crc >> 1 ^ 0x82F63B78 * (crc & 1)
-    return crc ^ 0xFFFFFFFF
-
-
-def test_a_tables_checksum_joins_four_standard_crcs():
-    assert crc32c(b"123456789") == 0xE3069283
-    values = floats(0, 128)
-    _, kept = table_of(values[None, None])
-    heads = np.array([1 << 32, 0, 0], "<u8")  # the version and place, row and piece, and unit
-    parts = zip([*map(bytes, heads[:, None]), b""], map(bytes, values.reshape(4, -1)), strict=True)
-    crcs = [crc32c(head + part) ^ 0xFFFFFFFF for head, part in parts]
-    factors = 1, 0x9E3779B1, 0x85EBCA77, 0xC2B2AE3D
-    assert kept.view(np.uint32)[0, 0, -1] == sum(map(int.__mul__, crcs, factors)) % 2**32
+def test_two_flipped_bits_of_a_tables_piece_are_found():
+    """In one column of words, or at the same place in their words, where they might cancel."""
+    _, kept = table_of(floats(0, 128)[None, None])
+    one, other = np.triu_indices(32 * 128, 1)
+    chosen = (one % 32 == other % 32) | (one // 32 % 16 == other // 32 % 16)
+    table = Table(1, 128, WHOLE, np.ones(1, np.uint32))
+    words = kept.view(np.uint32)[0, 0]
+    for bits in zip(one[chosen][::7].tolist(), other[chosen][::7].tolist(), strict=True):
+        for is_damaged in True, False:
+            for bit in bits:
+                words[bit // 32] ^= 1 << bit % 32
+            assert not (is_damaged and table.is_sound(kept, 0))
+    assert table.is_sound(kept, 0)

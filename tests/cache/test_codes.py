@@ -2,6 +2,7 @@
 
 import contextlib
 import itertools
+from importlib import import_module
 
 import numpy as np
 import pytest
@@ -23,10 +24,22 @@ from nearhit.cache.local.codes import (
     spread,
     squeeze,
 )
+from nearhit.cache.native._codes4 import most_lanes
 from nearhit.cache.policy.rounding import WIDTHS
 from nearhit.cache.split import owed
 
 PLACES, ROWS = 3, 4
+BUILDS = [lanes for lanes in (4, 8, 16) if lanes <= most_lanes()]
+
+
+def use_build(monkeypatch, lanes):
+    build = import_module(f"nearhit.cache.native._codes{lanes}")
+    monkeypatch.setattr("nearhit.cache.local.codes._codes", build)
+
+
+@pytest.fixture(autouse=True, params=BUILDS)
+def each_build(request, monkeypatch):
+    use_build(monkeypatch, request.param)
 
 
 def random(width, seed=1, scale=1.0):
@@ -239,7 +252,7 @@ def test_with_units_a_piece_of_any_size_loses_half_a_unit_and_both_ends_agree():
 def through_a_link(codes):
     """Their squeezed bytes, which must give them back."""
     squeezed, arrived = squeeze(codes.array, codes.bits), np.full_like(codes.array, 0x7F)
-    spread(squeezed, arrived, codes.bits)
+    spread(squeezed, [arrived], codes.bits)
     assert np.array_equal(arrived, codes.array)
     return squeezed
 
@@ -253,7 +266,7 @@ def test_squeezed_codes_come_back_as_they_were_or_not_at_all(bits):
     assert len(squeezed) < 0.7 * sent.array.nbytes
     for wrong in *(squeezed[:end] for end in range(40)), squeezed[:-1], np.r_[squeezed, squeezed]:
         with pytest.raises(Damaged):
-            spread(wrong, sent.array.copy(), bits)
+            spread(wrong, [sent.array.copy()], bits)
 
 
 @pytest.mark.parametrize("bits", STEPPED_WIDTHS)
@@ -262,7 +275,7 @@ def test_arrays_that_were_squeezed_with_their_ends_can_be_joined_in_any_order(bi
     arrays[:, :2] = np.array([0, 0, 7, 7, 0, 9])[:, None]  # heads that repeat, or are zero
     parts = np.split(squeeze(list(arrays), bits, ends := np.zeros(6, np.int64)), ends[:-1])
     order = [3, 0, 5, 1, 2]
-    spread(np.concatenate([parts[n] for n in order]), arrived := np.empty_like(arrays[1:]), bits)
+    spread(np.concatenate([parts[n] for n in order]), [arrived := np.empty_like(arrays[1:])], bits)
     assert np.array_equal(arrived, arrays[order])
 
 
@@ -276,7 +289,7 @@ def test_any_bytes_can_be_squeezed_and_none_overrun_a_reader(bits):
                 codes.array[...] = values * chosen[: codes.array.size].reshape(codes.array.shape)
                 rubbish = rng.permutation(through_a_link(codes))
                 with contextlib.suppress(Damaged):
-                    spread(rubbish, codes.array, bits)
+                    spread(rubbish, [codes.array], bits)
 
 
 @pytest.mark.parametrize("spread_in_steps", [0.7, 1, 1.5, 2, 3, 10, 25])
@@ -313,6 +326,26 @@ def test_a_trend_shortens_the_codes_of_steady_changes_and_costs_no_accuracy(bits
         assert np.array_equal(link.writer.kept, link.reader.kept)
         lengths.append(len(through_a_link(link.codes)))
     assert lengths[-1] < 0.5 * lengths[0]
+
+
+@pytest.mark.parametrize("bits", STEPPED_WIDTHS)
+@pytest.mark.parametrize("lanes", BUILDS)
+def test_any_build_reads_the_codes_of_any_other_and_keeps_the_same_trend(bits, lanes, monkeypatch):
+    (values, _), factors = of_every_size(), np.float32([[0.97, 0.95, 0.9]] * PLACES)
+    link = Link(bits, width := values.shape[2])
+
+    def codes_of(end):
+        return link.codes._replace(trend=end.table.update().trend(end.kept, factors, (0, 0)))
+
+    for seed in range(4):
+        sent = values * (1 + random(width, seed, 0.1)) / 100
+        pass_rows(sent, codes_of(link.writer).writer(), write=True)
+        squeezed = squeeze(link.codes.array, bits)
+        with monkeypatch.context() as other_machine:
+            use_build(other_machine, lanes)
+            assert np.array_equal(through_a_link(link.codes), squeezed)
+            assert np.array_equal(opened(codes_of(link.reader)), sent)
+        assert np.array_equal(link.writer.kept, link.reader.kept)
 
 
 def test_a_writer_does_without_a_damaged_trend_and_a_reader_notes_one():

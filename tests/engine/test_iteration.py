@@ -302,10 +302,25 @@ def test_streamed_planes_take_the_place_of_the_first_iterations_stack(way, monke
     """The memory plan has room for only one of them."""
     kept, stream = [], Misses.stream
 
-    def noting(self):
+    def noting(self, *spare):
         kept.append(self._node.stacks._memory)
-        stream(self)
+        stream(self, *spare)
 
     monkeypatch.setattr(Misses, "stream", noting)
     on_team(trial_of(USUAL), way)
     assert kept and not any(kept)
+
+
+def test_a_streamed_solve_keeps_its_rows_and_answers_in_one_buffer(monkeypatch):
+    """The first input is streamed too, so that no iteration needs fresh pages for them."""
+    buffers, stream = {}, Misses.stream
+
+    def noting(self, *spare):
+        stream(self, *spare)
+        buffers.setdefault(self._local.team.rank, []).append(self.memory)
+        assert np.shares_memory(self.memory, self.answers.spread.local)
+
+    monkeypatch.setattr(Misses, "stream", noting)
+    tally = on_team(trial_of(USUAL), "streamed").tally
+    for used in buffers.values():
+        assert len(used) == len(tally.change) - 1 and all(each is used[0] for each in used)

@@ -104,9 +104,11 @@ def flip(layer, source, _):
 def only_column(column):
     """For rows of 64 bytes, of which the others are zero."""
 
-    def spread(compact, out):
-        out[...] = 0
-        out[column::64] = compact
+    def spread(compact, parts):
+        for part in parts:
+            rows = part.reshape(-1, 64)
+            rows[...] = 0
+            rows[:, column], compact = compact[: len(rows)], compact[len(rows) :]
 
     def squeeze(parts, ends=None):
         kept = [part.ravel()[column::64] for part in parts]
@@ -150,7 +152,7 @@ def test_relays_pass_pieces_on_as_they_were_packed(monkeypatch):
         lambda parts, **ends: (
             squeezed.extend(p.size for p in parts) or plain.squeeze(parts, **ends)
         ),
-        lambda compact, out: spread_out.append(out.size) or plain.spread(compact, out),
+        lambda compact, out: spread_out.extend(p.size for p in out) or plain.spread(compact, out),
     )
 
     def task(mesh, exchange):

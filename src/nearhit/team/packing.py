@@ -20,8 +20,8 @@ class Packing(NamedTuple):
     squeeze: Callable[..., np.ndarray]
     """Joins contiguous pieces, without their slack. It may be given `ends` to fill with where each
     one's bytes end, and must then allow for those to be joined in any other order."""
-    spread: Callable[[np.ndarray, np.ndarray], object]
-    """Fills the second array, of bytes, from what `squeeze` gave."""
+    spread: Callable[[np.ndarray, Sequence[np.ndarray]], object]
+    """Fills contiguous pieces from what `squeeze` gave."""
 
 
 def packed(
@@ -58,17 +58,25 @@ class Parcel:
         return self._bytes[self._ends[first] : self._ends[stop]]
 
 
-def unpacked(
-    packing: Packing | None, message: np.ndarray, into: np.ndarray | None = None
-) -> np.ndarray:
-    """The message as it would have come without packing. If it was packed, `into` may take it."""
+def unpacked(packing: Packing | None, message: np.ndarray) -> np.ndarray:
+    """The message as it would have come without packing."""
     if not packing:
         return message
-    head, rest = _SIZES.unpack_from(message.data)
-    whole = np.empty(head + rest, np.uint8) if into is None else into.reshape(-1).view(np.uint8)
-    if len(whole) != head + rest:
-        raise ValueError(f"a message has {head + rest} bytes, and {len(whole)} were expected")
-    message = message[_SIZES.size :]
-    whole[:head] = message[:head]
-    packing.spread(message[head:], whole[head:])
+    head = head_of(message)
+    whole = np.empty(sum(_SIZES.unpack_from(message.data)), np.uint8)
+    whole[: len(head)] = head
+    unpack_into(packing, message, [whole[len(head) :]])
     return whole
+
+
+def head_of(message: np.ndarray) -> np.ndarray:
+    """The head of a packed message."""
+    return message[_SIZES.size : _SIZES.size + _SIZES.unpack_from(message.data)[0]]
+
+
+def unpack_into(packing: Packing, message: np.ndarray, pieces: Sequence[np.ndarray]) -> None:
+    """Put what follows a packed message's head straight in its place."""
+    head, size = _SIZES.unpack_from(message.data)
+    if size != (room := sum([piece.nbytes for piece in pieces])):
+        raise ValueError(f"a message has {size} bytes, and {room} were expected")
+    packing.spread(message[_SIZES.size + head :], pieces)

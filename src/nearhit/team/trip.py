@@ -16,7 +16,7 @@ from nearhit.parallel import threads_of
 from nearhit.spans import length, shifted
 from nearhit.team.exchange import Work
 from nearhit.team.mesh import Mesh
-from nearhit.team.packing import Packing, unpacked
+from nearhit.team.packing import Packing, head_of, unpack_into, unpacked
 from nearhit.team.relayed_route import RelayedRoute
 from nearhit.team.routes import ANSWER, ROWS, Arrivals, Block, DirectRoute, Itinerary, Layout, Route
 
@@ -97,9 +97,16 @@ class Trip:
         packing = {ROWS: plan.rows_packing, ANSWER: plan.answers_packing}.get(kind)
 
         def keep() -> None:
-            into = self._answers[number] if kind == ANSWER and self._is_direct else None
-            whole = unpacked(packing, message, into)
-            self.keep(self._route.take(peer, kind, number, whole))
+            if packing and kind == ROWS:
+                ranges = [slice(*ends) for ends in head_of(message).view("q").reshape(-1, 2)]
+                places = [whole[rows] for rows in ranges for whole in self.sources]
+                unpack_into(packing, message, places)
+                self._note_rows(ranges)
+            elif packing and self._is_direct:
+                unpack_into(packing, message, [self._answers[number]])
+                self._note_answers([number])
+            else:
+                self.keep(self._route.take(peer, kind, number, unpacked(packing, message)))
 
         if packing and plan.packers and len(message) >= _LONG:
             with self._changed:
@@ -127,26 +134,29 @@ class Trip:
             raise self._error
 
     def keep(self, arrivals: Arrivals) -> None:
-        if arrivals.rows:
-            self._keep_rows(arrivals.rows)
-        if arrivals.answers:
-            for layer, piece in arrivals.answers:
-                _fill(self._answers[layer], piece)
-            with self._changed:
-                for layer, _ in arrivals.answers:
-                    self.arrived[layer] = True
-                if self.arrived.all():
-                    self._changed.notify_all()
-
-    def _keep_rows(self, blocks: Sequence[Block]) -> None:
-        for rows, block in blocks:
+        for rows, block in arrivals.rows:
             if isinstance(block, np.ndarray):
                 _fill(self.sources[:, rows], block)
             else:
                 for whole, piece in zip(self.sources, block, strict=True):
                     whole[rows] = piece
+        for layer, piece in arrivals.answers:
+            _fill(self._answers[layer], piece)
+        if arrivals.rows:
+            self._note_rows([rows for rows, _ in arrivals.rows])
+        if arrivals.answers:
+            self._note_answers([layer for layer, _ in arrivals.answers])
+
+    def _note_answers(self, layers: list[int]) -> None:
         with self._changed:
-            self._awaited_rows -= sum(length(rows) for rows, _ in blocks)
+            for layer in layers:
+                self.arrived[layer] = True
+            if self.arrived.all():
+                self._changed.notify_all()
+
+    def _note_rows(self, ranges: list[slice]) -> None:
+        with self._changed:
+            self._awaited_rows -= sum(map(length, ranges))
             if self._awaited_rows:
                 return
         tasks, self._tasks = self._tasks, []
@@ -197,6 +207,5 @@ class Waves:
 
 
 def _fill(target: np.ndarray, content: np.ndarray) -> None:
-    """The `content` may be plain bytes, and may be there already."""
-    if not np.may_share_memory(target, content):
-        target[...] = content.view(target.dtype).reshape(target.shape)
+    """The `content` may be plain bytes."""
+    target[...] = content.view(target.dtype).reshape(target.shape)

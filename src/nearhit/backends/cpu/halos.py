@@ -62,7 +62,7 @@ class _HeldRow:
         if codes.bits == WHOLE:
             codes.array.reshape(-1)[:] = message
         else:
-            spread(message, codes.array, codes.bits)
+            spread(message, [codes.array], codes.bits)
         pass_rows(row, codes.reader(), update.adder(self.kept), write=True)
         for each in filter(None, (update, trend)):
             each.check("a boundary row")

@@ -12,7 +12,7 @@ The planes that are computed for an iteration take one of two routes:
 
 import math
 from collections import deque
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterator, Sequence
 from concurrent.futures import Executor, Future
 from contextlib import AbstractContextManager, nullcontext, suppress
 from functools import partial
@@ -44,6 +44,8 @@ from nearhit.team.stacks import InMemory, OnDisk, Stack
 from nearhit.team.trip import Layout, Waves
 
 _LEAST_MESSAGE = 128 << 10
+_SMALL_BITS = 8
+"""Answers that fit so many are convolved in 16 bits, which loses less than floats do of a plane."""
 
 Lines = Callable[[slice], Any]
 """Gives some rows of the input as the z transform takes them."""
@@ -68,7 +70,9 @@ class Misses:
         self._limits: Limits | None = None
         self._leaving = deque[tuple[int, list[Future[None]]]]()  # bytes of rows, and their messages
         self._blocks: Iterator[np.ndarray] = iter(())
-        self._empty: Callable[..., np.ndarray] = np.empty
+        self._rows: np.ndarray | None = None  # of a stream, if its answers will take their place
+        self.memory = np.empty(0, np.uint8)
+        """The bytes of those rows."""
         self.has_begun = self.needs_volume = False
         own = self.planes[self._owners == local.team.rank].tolist()
         self._tables = [table for table in (node.kernels, owing) if table]
@@ -106,18 +110,31 @@ class Misses:
         copies += self._local.team.size > MOST_UNGROUPED  # one is at the relays
         return self._node.is_streaming and copies * self.size <= room
 
-    def stream(self) -> None:
-        """Collective. Begin to stream. The step then calls `make` for each band in turn."""
-        exchange, back = self._node.exchange, self._answered
+    def stream(self, spare: Sequence[np.ndarray] = ()) -> None:
+        """Collective. Begin to stream. The step then calls `make` for each band in turn.
+
+        The `spare` memory of earlier streams must be free by the time that it does.
+        """
+        exchange, back, store = self._node.exchange, self._answered, self._local.store
         assert isinstance(exchange, SocketExchange)
-        if self._local.store.budget.roomy:
-            self._empty = exchange.recycler.empty
-        local = self._empty((len(self.planes), length(self._local.rows), *back.tail), back.dtype)
+        empty = exchange.recycler.empty if store.budget.roomy else np.empty
+        shape = len(self.planes), length(self._local.rows)
+        if store.is_on_disk or len(self._local.cuts) > 1:
+            local = empty((*shape, *back.tail), back.dtype)
+        else:
+            size = math.prod(shape) * max(self._sent.row_bytes, back.row_bytes)
+            fitting = [each for each in spare if len(each) >= size]
+            self.memory = fitting[0] if fitting else empty((size,), np.uint8)
+            layers = self.memory[:size].reshape(shape[0], size // max(shape[0], 1))
+            self._rows, local = (
+                layers[:, : shape[1] * way.row_bytes].view(way.dtype).reshape(*shape, *way.tail)
+                for way in (self._sent, back)
+            )
         self.answers = InMemory(Spread(local, back.spans), self._local.cuts)
         work, target = partial(at, self.planes, self._work), None if back == self._sent else back
         paced = bool(self._limits and self._limits.paced and target)
         self.trip = exchange.start_waves(
-            self._owners, self._sent, work, target, list(local), paced, self._empty
+            self._owners, self._sent, work, target, list(local), paced, empty
         )
         self._begin()
 
@@ -130,7 +147,8 @@ class Misses:
     def make(self, rows: slice, lines: Lines, pool: Executor | None) -> None:
         """Thin bands are sent together, since a message costs as much as many kilobytes."""
         shape, dtype = (len(self.planes), length(rows), *self._sent.tail), self._sent.dtype
-        block = self._empty(shape, dtype) if self.trip else next(self._blocks)
+        block = self._rows if self.trip else next(self._blocks)
+        block = np.empty(shape, dtype) if block is None else block
         self._make(rows, lines, next(self._held), block, pool)
         self._rows_left -= length(rows)
         if self.trip:
@@ -180,8 +198,7 @@ class Misses:
         """Raises `Damaged` if the `results` were wrong."""
 
     def _size_of(self, layout: Layout) -> int:
-        row = int(np.prod(layout.tail)) * np.dtype(layout.dtype).itemsize
-        return len(self.planes) * max(map(length, layout.spans)) * row
+        return len(self.planes) * max(map(length, layout.spans)) * layout.row_bytes
 
     def _new_stack(self, room: int) -> Stack:
         return self._node.stacks.of_rows(len(self.planes), *self._sent[1:], room)
@@ -240,9 +257,9 @@ class NearMisses(Misses):
         self.when_busy: list[Callable[[], None]] = []
         """Each plane that this node begins to work on calls one of these, while they last."""
 
-    def stream(self) -> None:
+    def stream(self, spare: Sequence[np.ndarray] = ()) -> None:
         with self._packed():
-            super().stream()
+            super().stream(spare)
 
     def exchange(self, taken: int = 0) -> None:
         with self._packed():
@@ -323,9 +340,10 @@ class NearMisses(Misses):
         operator, entries, (kernel, *owing) = self._node.operator, self._entries, tables
         with suppress(IndexError):
             self.when_busy.pop()()
+        is_small = self._bits.answers <= _SMALL_BITS
 
         def convolve(difference: Port, reply: Port) -> None:
-            operator.convolve(kernel, (difference, reply), self._node.pool)
+            operator.convolve(kernel, (difference, reply), self._node.pool, is_small)
 
         def apply(pieces: np.ndarray) -> None:
             operator.apply(kernel, whole := from_pieces(pieces))

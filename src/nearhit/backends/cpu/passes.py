@@ -49,9 +49,13 @@ class Stepper:
         If that is negative, the exchange does with so much less.
         """
         misses.begin_stack(max(room, 0))
+        self.make(misses)
+        misses.exchange(taken=max(-room, 0))
+
+    def make(self, misses: Misses) -> None:
+        """Make these planes of the state, once they have begun either route."""
         with self.local.timed("forward"):
             self.fista.each_band(partial(_make, misses, self.local.pool), misses.needs_volume)
-        misses.exchange(taken=max(-room, 0))
 
     def step(
         self,
@@ -175,7 +179,12 @@ class Cached:
             if early and self._local.store.is_on_disk:
                 self._finish(early)
                 room -= self._in_memory(early)
-            self._stepper.compute(self._used[0], room)
+            if early or self._local.store.is_on_disk or not self._used[0].can_stream(self._room):
+                return self._stepper.compute(self._used[0], room)
+            self._planes.stacks.release()
+            self._used[0].stream()
+            self._stepper.make(self._used[0])
+            self._finish(self._used[0])
 
     def are_sound(self) -> bool:
         return self.entries.are_sound()
@@ -255,7 +264,7 @@ class Cached:
             self._coming.fit_into(self._stream_room)
         if self._coming and self._coming.can_stream(self._room):
             stacks.release()  # the memory plan has room for a stack or a stream
-            self._coming.stream()
+            self._coming.stream([each.memory for each in self._used])
         elif self._coming and store.is_on_disk:
             self._coming.begin_stack(self._stack)
         self._keys = []

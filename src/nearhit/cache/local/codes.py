@@ -6,7 +6,7 @@ the piece's largest value, which uses all of its room, or else is a given *step*
 small integers, which `squeeze` shortens for a journey. Both ends may keep a *trend* of the changes,
 and then only what that doesn't foresee is coded.
 
-A piece of a *table* has a checksum of CRC-32Cs, which is verified whenever the piece is built on.
+A piece of a *table* has a checksum, which is verified whenever the piece is built on.
 
 The work is done by *ports* (`ports.h`). A native transform can use one as its input or output, so
 that whole values never reach memory. `pass_rows` uses one on an ordinary array.
@@ -14,11 +14,12 @@ that whole values never reach memory. `pass_rows` uses one on an ordinary array.
 
 import math
 from collections.abc import Sequence
+from importlib import import_module
 from typing import NamedTuple
 
 import numpy as np
 
-from nearhit.cache.native import _codes, _rice
+from nearhit.cache.native import _codes4
 from nearhit.cache.policy.rounding import WHOLE
 
 PIECE = 128
@@ -28,9 +29,10 @@ STEPPED_WIDTHS = (8, 16)
 _OPEN, _SEND, _ANSWER, _ADD, _PAY = range(5)
 _NO_TREND = None, None
 _NO_CODES = 0, None, None, None, _NO_TREND
-_SQUEEZED_SLACK = 256
+_SQUEEZED_SLACK = 512
 _FIRST = np.zeros(1, np.int32)
 _NO_ENDS = np.empty(0, np.int64)
+_codes = import_module(f"nearhit.cache.native._codes{_codes4.most_lanes()}")
 
 Port = object
 
@@ -63,12 +65,12 @@ def squeeze(codes: Sequence[np.ndarray], bits: int, ends: np.ndarray = _NO_ENDS)
     The int64 `ends` are told where each array's bytes end. Those may then be joined in any order.
     """
     out = np.empty(sum(each.nbytes for each in codes) * 5 // 4 + _SQUEEZED_SLACK, np.uint8)
-    return out[: _rice.squeeze(list(codes), out, bits, ends)]
+    return out[: _codes.squeeze(list(codes), out, bits, ends)]
 
 
-def spread(squeezed: np.ndarray, out: np.ndarray, bits: int) -> None:
-    """The reverse of `squeeze`, into one array."""
-    if not _rice.spread(squeezed, out, bits):
+def spread(squeezed: np.ndarray, codes: Sequence[np.ndarray], bits: int) -> None:
+    """The reverse of `squeeze`, into any arrays of as many pieces."""
+    if _codes.spread(list(codes), squeezed, bits) != len(squeezed):
         raise Damaged("some codes did not fill their rows")
 
 

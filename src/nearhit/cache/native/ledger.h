@@ -1,20 +1,12 @@
-/* The two ends of a miss, a part of `_codes.c`. `turns/ledger.py` and `split/owed.py` have the recurrences.
+/* The two ends of a miss, a part of `codes.h`. `turns/ledger.py` and `split/owed.py` have the recurrences.
  *
  * An entry is in floats and moves by exactly what is sent. So rounding a debt or a mark changes only
  * what is sent next, and never what the results are for.
  */
 #define MOST_LEVEL 127.0f
 
-typedef struct {
-    Bits levels[2][PIECE / 4]; /* of the debt and the mark */
-    Float units[2]; /* of 16 bits, which is all that a card has room for */
-} __attribute__((may_alias)) Dues;
-
-typedef struct {
-    Bits levels[PIECE / 2];
-    Bits debt[PIECE / 4]; /* in DEBT_UNITS units */
-    Float unit;
-} __attribute__((may_alias)) Owed;
+/* DUES are the bytes of the debt and of the mark, and their units of 16 bits, which is all that a card has room for.
+ * What is OWED has 16 bits. Its debt has bytes in units that are this much larger. */
 #define DEBT_UNITS (32767 / MOST_LEVEL)
 
 /* For what is sent, the new debt and the new mark: the factors on these. */
@@ -26,78 +18,71 @@ INLINE int gets_dues(const Coder *c, Where at) { return ((const Terms *)c->views
 
 INLINE int uses_dues(const Coder *c, Where at) { return c->dues.bits && (version_at(&c->dues, at) || gets_dues(c, at)); }
 
-INLINE void pay(const Coder *c, Where at, const float *restrict given, const int with_dues) {
+INLINE void pay(const Coder *c, Where at, const Floats *given, const int with_dues, const int room) {
     _Alignas(64) static const float no_momentum[PIECE];
-    _Alignas(64) float entry[PIECE], sent[PIECE], next[2][PIECE];
+    Floats sent[VECTORS], entry[VECTORS], next[2][VECTORS];
     char *kept = piece_of(c, &c->table, at);
-    const Float *old = (const Float *)to_build_on(&c->table, at, kept, WHOLE);
-    const float *push = c->port.takes_momentum ? given + MOMENTUM : no_momentum;
+    const Floats *old = (const Floats *)to_build_on(&c->table, at, kept, WHOLE);
+    const Floats *push = c->port.takes_momentum ? given + MOMENTUM / LANES : (const Floats *)no_momentum;
     const float (*t)[TERMS] = ((const Terms *)c->views[FIGURES].buf)[at.place];
-#define SUM(row) (t[row][GAP] * gap + t[row][PUSH] * push[i] + t[row][DEBT] * debt + t[row][MARK] * mark)
     if (with_dues) {
-        const Dues *dues = (const Dues *)to_build_on(&c->dues, at, piece_of(c, &c->dues, at), DUES);
-        widen(dues->levels[0], dues->units[0], next[0], 8), widen(dues->levels[1], dues->units[1], next[1], 8);
-        EACH_VALUE {
-            const float gap = given[i] - (entry[i] = old[i]), debt = next[0][i], mark = next[1][i];
+        const char *dues = to_build_on(&c->dues, at, piece_of(c, &c->dues, at), DUES);
+        const float debt_unit = units_of(dues, DUES)[0], mark_unit = units_of(dues, DUES)[1];
+#define SUM(row) (t[row][GAP] * gap + t[row][PUSH] * push[i] + t[row][DEBT] * debt + t[row][MARK] * mark)
+        EACH_VECTOR {
+            const Floats gap = given[i] - old[i];
+            const Floats debt = levels_at(dues, i, 8) * debt_unit, mark = levels_at(dues + PIECE, i, 8) * mark_unit;
             sent[i] = SUM(0), next[0][i] = SUM(1), next[1][i] = SUM(2);
         }
-    } else EACH_VALUE sent[i] = t[0][GAP] * (given[i] - (entry[i] = old[i]));
-    if (c->bits == WHOLE) EACH_VALUE sent[i] = (entry[i] + sent[i]) - entry[i];
-    encode(c, at, sent, codes_at(c, at));
-    EACH_VALUE entry[i] += sent[i];
-    seal(&c->table, at, kept, entry, WHOLE);
+    } else EACH_VECTOR sent[i] = t[0][GAP] * (given[i] - old[i]);
+    if (!room && c->bits == WHOLE) EACH_VECTOR sent[i] = (old[i] + sent[i]) - old[i];
+    encode(c, at, sent, room);
+    EACH_VECTOR entry[i] = old[i] + sent[i];
+    seal(&c->table, at, kept, (const Words *)entry, NULL, WHOLE);
     if (!with_dues || !gets_dues(c, at)) return;
-    _Alignas(64) Dues made;
-    for (int part = 0; part < 2; part++) {
-        int32_t top = 0;
-        EACH_VALUE top = larger(top, next[part][i] += t[1 + part][SENT] * sent[i]);
-        narrow(next[part], inverse_of(made.units[part] = raised(of_bits(top) * (1 / MOST_LEVEL), 0xFFFF)), made.levels[part], 8);
+    Words made[VECTORS / 2];
+    float units[2];
+    UNROLLED for (int part = 0; part < 2; part++) {
+        EACH_VECTOR next[part][i] += t[1 + part][SENT] * sent[i];
+        units[part] = raised(furthest(peaks(next[part])) * (1 / MOST_LEVEL), 0xFFFF);
+        narrow(next[part], inverse_of(units[part]), made + VECTORS / 4 * part, 8);
     }
-    seal(&c->dues, at, piece_of(c, &c->dues, at), &made, DUES);
+    seal(&c->dues, at, piece_of(c, &c->dues, at), made, units, DUES);
 }
 
-FOR_EACH_CPU static int pass_pay(const Port *port, Where at, float *given) {
-    const Coder *c = (const Coder *)port;
-    if (slot_of(c, at) < 0) return 0;
-    uses_dues(c, at) ? pay(c, at, given, 1) : pay(c, at, given, 0);
-    return 1;
+INLINE void pass_pay(const Coder *c, Where at, Floats *given, const int room) {
+    uses_dues(c, at) ? pay(c, at, given, 1, room) : pay(c, at, given, 0, room);
 }
 
-/* Summed by halves, which leaves a compiler no long chain of single additions. */
-INLINE float sum_of_squares(const float *values) {
-    _Alignas(64) float sums[16];
-    for (int j = 0; j < 16; j++) sums[j] = values[j] * values[j];
-    UNROLLED for (int i = 16; i < PIECE; i += 16)
-#pragma omp simd
-        for (int j = 0; j < 16; j++) sums[j] += values[i + j] * values[i + j];
-    typedef float Four __attribute__((vector_size(16), may_alias));
-    const Four *parts = (const Four *)sums, four = (parts[0] + parts[2]) + (parts[1] + parts[3]);
+INLINE float sum_of_squares(const Floats *values) {
+    typedef float Four __attribute__((vector_size(16), aligned(1), may_alias));
+    Floats sums = {0};
+    Four four = {0};
+    EACH_VECTOR sums += values[i] * values[i];
+    UNROLLED for (int part = 0; part < LANES / 4; part++) four += ((const Four *)&sums)[part];
     return (four[0] + four[2]) + (four[1] + four[3]);
 }
 
-FOR_EACH_CPU static int pass_answer(const Port *port, Where at, float *restrict given) {
-    const Coder *c = (const Coder *)port;
-    if (slot_of(c, at) < 0) return 0;
+INLINE void pass_answer(const Coder *c, Where at, Floats *given, const int room) {
     double *figures = (double *)c->views[FIGURES].buf + 2 * at.row;
-    const float sample = given[(at.row * 37u + at.piece * 59u) % PIECE];
-    figures[0] += sum_of_squares(given), figures[1] += mix(at.piece) & 1 ? sample : -sample;
-    if (!c->table.bits) return encode(c, at, given, codes_at(c, at)), 1;
+    const Word sample = {((const Bits *)given)[(at.row * 37u + at.piece * 59u) % PIECE] ^ ~mix(at.piece) << 31};
+    figures[0] += sum_of_squares(given), figures[1] += sample.value;
+    if (!c->table.bits) return encode(c, at, given, room);
 
-    _Alignas(64) float due[PIECE], debt[PIECE], sent[PIECE];
-    _Alignas(64) Owed made;
+    Floats due[VECTORS], debt[VECTORS], sent[VECTORS];
+    Words made[VECTORS * OWED / 32];
     char *kept = piece_of(c, &c->table, at);
-    const Owed *old = (const Owed *)to_build_on(&c->table, at, kept, OWED);
-    const float unit = old->unit, repaid = c->repaid, on_debt = c->on_debt * DEBT_UNITS * unit, on_owed = c->on_owed;
-    widen(old->levels, unit, due, 16);
-    EACH_IN_WORDS(8) {
-        debt[i] = level_in(old->debt[w], part, 8) * on_debt + due[i] * on_owed;
-        sent[i] = (due[i] += given[i]) + repaid * debt[i];
+    const char *old = to_build_on(&c->table, at, kept, OWED);
+    const float unit = *units_of(old, OWED), repaid = c->repaid;
+    const float on_debt = c->on_debt * DEBT_UNITS * unit, on_owed = c->on_owed * unit;
+    EACH_VECTOR {
+        const Floats owed = levels_at(old, i, 16);
+        debt[i] = levels_at(old + 2 * PIECE, i, 8) * on_debt + owed * on_owed;
+        sent[i] = (due[i] = owed * unit + given[i]) + repaid * debt[i];
     }
-    encode(c, at, sent, codes_at(c, at));
-    int32_t top = 0;
-    EACH_VALUE top = larger(top, due[i] -= sent[i]), top = larger(top, debt[i] += due[i]);
-    const float inverse = inverse_of(made.unit = of_bits(top) * (1 / 32767.0f));
-    narrow(due, inverse, made.levels, 16), narrow(debt, inverse * (1 / DEBT_UNITS), made.debt, 8);
-    seal(&c->table, at, kept, &made, OWED);
-    return 1;
+    encode(c, at, sent, room);
+    EACH_VECTOR due[i] -= sent[i], debt[i] += due[i];
+    const float new_unit = furthest(further(peaks(due), peaks(debt))) * (1 / 32767.0f), inverse = inverse_of(new_unit);
+    narrow(due, inverse, made, 16), narrow(debt, inverse * (1 / DEBT_UNITS), made + VECTORS / 2, 8);
+    seal(&c->table, at, kept, made, &new_unit, OWED);
 }

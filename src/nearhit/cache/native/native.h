@@ -11,6 +11,7 @@
 #define ALSO_FOR(feature)
 #endif
 #define INLINE static inline __attribute__((always_inline))
+#define NOT_INLINED static __attribute__((noinline))
 #define UNROLLED _Pragma("GCC unroll 16")
 
 /* Names a `Py_buffer` that is given back when its block ends. */

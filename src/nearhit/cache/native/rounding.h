@@ -1,4 +1,4 @@
-/* A piece's values to its codes and back, a part of `_codes.c`.
+/* A piece's values to its codes and back, a part of `codes.h`.
  *
  * The sender's values become what the receiver will read, bit for bit. Each product on the way fits
  * a float's 24 bits, so it doesn't matter which of them a compiler fuses with a sum.
@@ -11,11 +11,6 @@ enum { TO_GUESS, TO_KEEP, TO_LEARN, TREND_FACTORS };
 
 typedef uint16_t Run __attribute__((vector_size(2 * RUN), aligned(1), may_alias));
 typedef int32_t Levels __attribute__((vector_size(4 * RUN)));
-
-typedef struct {
-    Bits levels[PIECE / 4];
-    Float unit; /* a power of two */
-} __attribute__((may_alias)) Trend;
 
 /* Lane j of the packed runs holds the levels j, j + RUN, ... side by side. */
 INLINE void pack(const Run *levels, Run *packed, const int bits) {
@@ -49,7 +44,7 @@ INLINE float raised(float unit, uint32_t cut) {
 
 INLINE float shortened(float factor) { return (Word){(Word){.value = factor}.bits & 0xFFFF0000u}.value; }
 
-INLINE void encode_scaled(float *restrict values, char *codes, int bits) {
+NOT_INLINED void encode_scaled(Float *restrict values, char *codes, int bits) {
     _Alignas(64) uint16_t levels[PIECE];
     const float half = (1 << bits) * 0.5f, middle = half - 0.5f;
     const float unit = raised(largest(values) * (1.001f / half), 0xFFFF), inverse = unit ? 1 / unit : 0;
@@ -63,71 +58,84 @@ INLINE void encode_scaled(float *restrict values, char *codes, int bits) {
     *(Short *)codes = (Word){.value = unit}.bits >> 16;
 }
 
-INLINE void decode_scaled(float *restrict values, const char *codes, int bits) {
+NOT_INLINED void decode_scaled(float *restrict values, const char *codes, int bits) {
     const float unit = (Word){head_of(codes) << 16}.value;
 #define UNPACK(b) case b: unpack((Run *)(codes + HEAD), (Vector *)values, unit, ((1 << b) - 1) * 0.5f * unit, b); break;
     switch (bits) { EACH_WIDTH(UNPACK) }
 }
 
-static const Trend no_trend;
+_Alignas(64) static const char no_trend[PIECE + 4];
 
 INLINE float factor(const Coder *c, Where at, int which) {
     return shortened(((const float *)c->views[FACTORS].buf)[TREND_FACTORS * at.place + which]);
 }
 
-/* What both ends do: the `values` are the guess and the codes, and the trend learns from those. */
-INLINE void follow(const Coder *c, Where at, float *restrict values, const char *restrict codes,
-                   const Trend *restrict old, const int bits) {
-    const float unit = of_bits((head_of(codes) & ~(STEPPED | GUESSED)) << 16);
-    const Bits *restrict words = (const Bits *)(codes + HEAD);
-    if (!c->trend.bits) return widen(words, unit, values, bits);
-    _Alignas(64) float counts[PIECE], next[PIECE];
-    _Alignas(64) Trend trend;
-    const float guess = factor(c, at, TO_GUESS) * old->unit, kept = factor(c, at, TO_KEEP) * old->unit;
-    const float learned = shortened(factor(c, at, TO_LEARN) * unit);
-    int32_t top = 0;
-    if (bits > 8) widen(words, 1, counts, bits);
-    EACH_IN_WORDS(8) {
-        const float level = level_in(old->levels[w], part, 8), count = bits > 8 ? counts[i] : level_in(words[w], part, 8);
-        values[i] = level * guess + count * unit;
-        top = larger(top, next[i] = level * kept + count * learned);
+/* What both ends do: the `values` are the guess and the `counts`, and the trend learns from those. */
+INLINE void follow(const Coder *c, Where at, Floats *values, const Floats *counts, float unit, char *kept,
+                   const Floats *trend, float old_unit) {
+    if (!kept) {
+        EACH_VECTOR values[i] = counts[i] * unit;
+        return;
     }
-    trend.unit = raised(of_bits(top) * (1 / 127.0f), 0x7FFFFF);
-    narrow(next, trend.unit ? of_bits(0x7F000000 - magnitude(trend.unit)) : 0, trend.levels, 8);
-    seal(&c->trend, at, piece_of(c, &c->trend, at), &trend, TREND);
+    const float guess = factor(c, at, TO_GUESS) * old_unit, lasting = factor(c, at, TO_KEEP) * old_unit;
+    const float learned = shortened(factor(c, at, TO_LEARN) * unit);
+    Floats next[VECTORS];
+    Words made[VECTORS / 4];
+    EACH_VECTOR values[i] = trend[i] * guess + counts[i] * unit, next[i] = trend[i] * lasting + counts[i] * learned;
+    const float new_unit = raised(furthest(peaks(next)) * (1 / 127.0f), 0x7FFFFF); /* a power of two */
+    narrow(next, new_unit ? of_bits(0x7F000000 - magnitude(new_unit)) : 0, made, 8);
+    seal(&c->trend, at, kept, made, &new_unit, TREND);
 }
+
+INLINE char *trend_at(const Coder *c, Where at) { return c->trend.bits ? piece_of(c, &c->trend, at) : NULL; }
 
 /* A piece that doesn't fit its room gets a larger unit. One whose trend is damaged goes without. */
-INLINE void encode_stepped(const Coder *c, Where at, float *restrict values, char *restrict codes, const int bits) {
-    const char *found = c->trend.bits ? to_build_on(&c->trend, at, piece_of(c, &c->trend, at), TREND) : NULL;
-    const int is_guessed = found && found == piece_of(c, &c->trend, at);
-    const Trend *restrict old = is_guessed ? (const Trend *)found : &no_trend;
-    const float guess = is_guessed ? factor(c, at, TO_GUESS) * old->unit : 0;
-    int32_t top = 0;
-    EACH_IN_WORDS(8) top = larger(top, values[i] -= level_in(old->levels[w], part, 8) * guess);
+INLINE void encode_stepped(const Coder *c, Where at, Floats *values, char *codes, const int bits) {
+    char *kept = trend_at(c, at);
+    const char *old = kept ? to_build_on(&c->trend, at, kept, TREND) : no_trend;
+    const float old_unit = *units_of(old, TREND), guess = kept ? factor(c, at, TO_GUESS) * old_unit : 0;
     float unit = raised(((float *)c->views[UNITS].buf)[at.place], 0x1FFFF);
-    const float most = (1 << (bits - 1)) - 1;
-    if (__builtin_expect(!(of_bits(top) <= most * unit), 0)) unit = raised(of_bits(top) / most, 0x1FFFF);
-    *(Short *)codes = magnitude(unit) >> 16 | STEPPED | is_guessed * GUESSED;
-    narrow(values, unit ? 1 / unit : 0, (Bits *)(codes + HEAD), bits);
-    follow(c, at, values, codes, old, bits);
+    Floats trend[VECTORS], counts[VECTORS];
+    Ints levels[VECTORS];
+    Words reach = {0};
+    EACH_VECTOR {
+        values[i] -= (trend[i] = levels_at(old, i, 8)) * guess;
+        reach |= (Words)(levels[i] = nearest(values[i] * (1 / unit))) + (1 << (bits - 1));
+    }
+    if (RARELY(has_any(reach, ~0u << bits))) {
+        Floats missed[VECTORS];
+        EACH_VECTOR missed[i] = values[i];
+        unit = raised(largest((const Float *)missed) / ((1 << (bits - 1)) - 1), 0x1FFFF);
+        EACH_VECTOR levels[i] = nearest(values[i] * (unit ? 1 / unit : 0));
+        if (!isfinite(unit)) EACH_VECTOR levels[i] = (Ints){0};
+    }
+    *(Short *)codes = magnitude(unit) >> 16 | STEPPED | (old == kept) * GUESSED;
+    pack_levels(levels, (Words *)(codes + HEAD), bits);
+    EACH_VECTOR counts[i] = as_floats(levels[i]);
+    follow(c, at, values, counts, unit, kept, trend, old_unit);
 }
 
-INLINE void decode_stepped(const Coder *c, Where at, float *restrict values, const char *restrict codes) {
-    const Trend *old = &no_trend;
-    if (head_of(codes) & GUESSED && c->trend.bits)
-        old = (const Trend *)to_build_on(&c->trend, at, piece_of(c, &c->trend, at), TREND);
-    c->bits == 8 ? follow(c, at, values, codes, old, 8) : follow(c, at, values, codes, old, 16);
+INLINE void decode_stepped(const Coder *c, Where at, Floats *values, const char *codes, const int bits) {
+    const uint32_t head = head_of(codes);
+    char *kept = trend_at(c, at);
+    const char *old = kept && head & GUESSED ? to_build_on(&c->trend, at, kept, TREND) : no_trend;
+    Floats trend[VECTORS], counts[VECTORS];
+    EACH_VECTOR trend[i] = levels_at(old, i, 8), counts[i] = levels_at(codes + HEAD, i, bits);
+    follow(c, at, values, counts, of_bits((head & ~(STEPPED | GUESSED)) << 16), kept, trend, *units_of(old, TREND));
 }
 
-FOR_EACH_CPU static void encode(const Coder *c, Where at, float *restrict values, char *restrict codes) {
-    if (c->bits == WHOLE) EACH_VALUE ((Float *)codes)[i] = values[i];
-    else if (!c->views[UNITS].obj) encode_scaled(values, codes, c->bits);
-    else c->bits == 8 ? encode_stepped(c, at, values, codes, 8) : encode_stepped(c, at, values, codes, 16);
+/* `room` is the bits of stepped codes, and 0 for any others. */
+INLINE void encode(const Coder *c, Where at, Floats *values, const int room) {
+    char *codes = codes_at(c, at);
+    if (room) encode_stepped(c, at, values, codes, room);
+    else if (c->bits == WHOLE) EACH_VECTOR ((Floats *)codes)[i] = values[i];
+    else encode_scaled((Float *)values, codes, c->bits);
 }
 
-INLINE void decode(const Coder *c, Where at, float *restrict values, const char *restrict codes) {
-    if (c->bits == WHOLE) EACH_VALUE values[i] = ((const Float *)codes)[i];
-    else if (head_of(codes) & STEPPED && c->bits >= 8) decode_stepped(c, at, values, codes);
-    else decode_scaled(values, codes, c->bits);
+NOT_INLINED void decode(const Coder *c, Where at, float *values) {
+    const char *codes = codes_at(c, at);
+    if (c->bits == WHOLE) EACH_VECTOR ((Floats *)values)[i] = ((const Floats *)codes)[i];
+    else if (!(head_of(codes) & STEPPED) || c->bits % 8) decode_scaled(values, codes, c->bits);
+    else if (c->bits == 8) decode_stepped(c, at, (Floats *)values, codes, 8);
+    else decode_stepped(c, at, (Floats *)values, codes, 16);
 }

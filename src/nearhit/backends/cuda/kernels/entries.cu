@@ -5,7 +5,7 @@
  * entries count as zeros.
  */
 
-/* Codes are [wanted plane, row, piece], as `_codes.c` has them. Eight lanes share a piece of 64
+/* Codes are [wanted plane, row, piece], as `codes.h` has them. Eight lanes share a piece of 64
  * pixels, and each has every eighth: first their real parts, then the imaginary ones. */
 enum { PIECES = (WIDTH + 63) / 64, WHOLE = 32 };
 #define EACH_PIXEL UNROLLED for (int r = 0; r < 8; r++) if (const int x = lane.x + 8 * r; lane.is_real && x < WIDTH)

@@ -1,7 +1,7 @@
-/* The ports that round differences and keep entries. `local/codes.py` describes them. */
-#if !defined(__clang__) && __GNUC__ >= 12 /* or a piece is copied by `rep movs`, which starts slowly */
-#pragma GCC optimize("no-tree-loop-distribute-patterns")
-#endif
+/* The ports that round differences and keep entries. `local/codes.py` describes them.
+ *
+ * Each build has its own LANES, and all give the same codes and tables. */
+#include "rice.h"
 #include "table.h"
 
 enum { OPEN, SEND, ANSWER, ADD, PAY };
@@ -31,38 +31,46 @@ INLINE char *piece_of(const Coder *c, const Table *t, Where at) {
 
 #include "ledger.h"
 
-FOR_EACH_CPU static int pass_send(const Port *port, Where at, float *restrict given) {
-    const Coder *c = (const Coder *)port;
-    if (slot_of(c, at) < 0) return 0;
-    if (!c->table.bits) return encode(c, at, given, codes_at(c, at)), 1;
+INLINE void pass_send(const Coder *c, Where at, Floats *given, const int room) {
+    if (!c->table.bits) return encode(c, at, given, room);
+    Floats sent[VECTORS];
     char *kept = piece_of(c, &c->table, at);
-    const Float *old = (const Float *)to_build_on(&c->table, at, kept, WHOLE);
-    EACH_VALUE given[i] -= old[i];
-    encode(c, at, given, codes_at(c, at));
-    EACH_VALUE given[i] += old[i];
-    seal(&c->table, at, kept, given, WHOLE);
-    return 1;
+    const Floats *old = (const Floats *)to_build_on(&c->table, at, kept, WHOLE);
+    EACH_VECTOR sent[i] = given[i] - old[i];
+    encode(c, at, sent, room);
+    EACH_VECTOR given[i] = sent[i] += old[i];
+    seal(&c->table, at, kept, (const Words *)sent, NULL, WHOLE);
 }
 
-FOR_EACH_CPU static int pass_add(const Port *port, Where at, float *restrict given) {
+/* A writer has a function for each kind of codes, in which its piece stays in registers. */
+typedef int Pass(const Port *, Where, float *);
+#define WRITER(name, room)                                                 \
+    static int name##_##room(const Port *port, Where at, float *given) {   \
+        if (slot_of((const Coder *)port, at) < 0) return 0;                \
+        return name((const Coder *)port, at, (Floats *)given, room), 1;    \
+    }
+#define WRITERS(name) WRITER(name, 0) WRITER(name, 8) WRITER(name, 16) static Pass *const name##s[] = {name##_0, name##_8, name##_16};
+WRITERS(pass_send) WRITERS(pass_pay) WRITERS(pass_answer)
+
+static int pass_add(const Port *port, Where at, float *values) {
     const Coder *c = (const Coder *)port;
-    _Alignas(64) float sums[PIECE];
+    Floats sums[VECTORS], *given = (Floats *)values;
     char *kept = address(&c->table.pieces, at.place, at);
-    const Float *old = (const Float *)to_build_on(&c->table, at, kept, WHOLE);
+    const Floats *old = (const Floats *)to_build_on(&c->table, at, kept, WHOLE);
     const float transient = c->transient;
-    EACH_VALUE sums[i] = given[i] + old[i];
-    if (transient) EACH_VALUE given[i] = sums[i] + transient * given[i];
-    else EACH_VALUE given[i] = sums[i];
-    seal(&c->table, at, kept, sums, WHOLE);
+    EACH_VECTOR sums[i] = given[i] + old[i];
+    if (transient) EACH_VECTOR given[i] = sums[i] + transient * given[i];
+    else EACH_VECTOR given[i] = sums[i];
+    seal(&c->table, at, kept, (const Words *)sums, NULL, WHOLE);
     return 1;
 }
 
-FOR_EACH_CPU static int pass_open(const Port *port, Where at, float *values) {
+static int pass_open(const Port *port, Where at, float *values) {
     _Alignas(64) float more[PIECE];
     int found = 0;
     for (const Coder *c = (const Coder *)port; c; c = c->also) {
         if (slot_of(c, at) < 0) continue;
-        decode(c, at, found ? more : values, codes_at(c, at));
+        decode(c, at, found ? more : values);
         if (found++) EACH_VALUE values[i] += more[i];
     }
     return found;
@@ -104,7 +112,8 @@ static int is_usable(const Coder *c) {
         if (v[UNITS].obj) usable &= v[UNITS].len == 4 * p->places && (c->bits == 8 || c->bits == 16);
         for (Py_ssize_t i = 0; usable && i < p->places; i++) usable = ((int32_t *)v[SLOTS].buf)[i] < slots;
     }
-    return usable && !(c->also && memcmp(&c->also->port, p, sizeof(Port)));
+    return usable && !(c->also && (c->also->action != OPEN || c->also->port.places != p->places ||
+                                   c->also->port.rows != p->rows || c->also->port.pieces != p->pieces));
 }
 
 static PyObject *port(PyObject *self, PyObject *args) {
@@ -119,17 +128,23 @@ static PyObject *port(PyObject *self, PyObject *args) {
         made = a[i] == Py_None || !PyObject_GetBuffer(a[i], c->views + i, i == CODES ? PyBUF_STRIDED : PyBUF_CONTIG);
     if (made) {
         c->also = (const Coder *)port_of(c->held = Py_NewRef(also));
-        c->port.pass = c->action == OPEN ? pass_open : c->action == SEND ? pass_send
-                       : c->action == PAY ? pass_pay : c->action == ANSWER ? pass_answer : pass_add;
         c->port.touches = touches;
     }
     if (made && is_usable(c)) {
+        Pass *const *writers = c->action == SEND ? pass_sends : c->action == PAY ? pass_pays : pass_answers;
+        const int room = c->views[UNITS].obj ? c->bits : 0;
+        c->port.pass = c->action == OPEN ? pass_open : c->action == ADD ? pass_add : writers[room / 8];
         c->codes = pieces_of(c->views + CODES, code_bytes(c->bits));
         return capsule;
     }
     if (made) PyErr_SetString(PyExc_ValueError, "the port's arrays do not match");
     Py_XDECREF(capsule);
     return NULL;
+}
+
+INLINE void copy_piece(void *to, const void *from, size_t bytes) {
+    if (bytes < 4 * PIECE) memcpy(to, from, bytes);
+    else EACH_VECTOR ((Words *)to)[i] = ((const Words *)from)[i];
 }
 
 /* Passes the rows of `values[places, rows, width]` through one port or two, and writes them back. */
@@ -156,15 +171,15 @@ static PyObject *pass_rows(PyObject *self, PyObject *args) {
                 if (c->action != ADD && slot_of(c, at) < 0) break;
                 char *values = address(&rows, at.place, at);
                 size_t bytes = 4 * Py_MIN(PIECE, view.shape[2] - at.piece * PIECE);
-                if (c->action != OPEN) memcpy(piece, values, bytes), memset((char *)piece + bytes, 0, 4 * PIECE - bytes);
+                if (c->action != OPEN) copy_piece(piece, values, bytes), memset((char *)piece + bytes, 0, 4 * PIECE - bytes);
                 for (int i = 0; i < 2 && ports[i]; i++) ports[i]->pass(ports[i], at, piece);
-                if (writes) memcpy(values, piece, bytes);
+                if (writes) copy_piece(values, piece, bytes);
             }
     Py_END_ALLOW_THREADS
     return Py_NewRef(Py_None);
 }
 
-FOR_EACH_CPU static void verify_pieces(const Coder *c) {
+static void verify_pieces(const Coder *c) {
     for (Where at = {0}; at.place < c->port.places; at.place++)
         for (at.row = 0; at.row < c->port.rows; at.row++)
             for (at.piece = 0; at.piece < c->port.pieces; at.piece++)
@@ -183,4 +198,15 @@ static PyObject *verify(PyObject *self, PyObject *args) {
     return Py_NewRef(Py_None);
 }
 
-MODULE(_codes, METHOD(port), METHOD(pass_rows), METHOD(verify))
+/* The widest build that this processor can run. */
+static PyObject *most_lanes(PyObject *self, PyObject *args) {
+    int lanes = 4;
+#ifdef __x86_64__
+#define HAS __builtin_cpu_supports
+    if (HAS("avx2") && HAS("fma") && HAS("bmi2")) lanes = HAS("avx512vbmi2") && HAS("avx512vl") && HAS("avx512dq") ? 16 : 8;
+#endif
+    return PyLong_FromLong(lanes);
+}
+
+#define CODES_MODULE(name) \
+    MODULE(name, METHOD(most_lanes), METHOD(port), METHOD(pass_rows), METHOD(verify), METHOD(squeeze), METHOD(spread))
