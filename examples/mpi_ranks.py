@@ -1,4 +1,4 @@
-"""An mpi4py ISTA whose planes move between ranks. Their results and plans follow them.
+"""An mpi4py FISTA whose planes move between ranks. Their results and plans follow them.
 
 nearhit cluster up /tmp/cache --nodes 4
 mpirun -n 4 python -m mpi4py examples/mpi_ranks.py /tmp/cache [SIZE]
@@ -14,7 +14,7 @@ import uuid
 
 import numpy as np
 from mpi4py import MPI
-from planes import DETAIL, STEP, Scan, ista, report
+from planes import DETAIL, STEP, Scan, fista, report
 
 import nearhit
 from nearhit.cluster.handle import Cluster
@@ -60,7 +60,7 @@ without_cache(np.zeros((scan.planes, scan.n, scan.n), np.complex64), range(scan.
 data_term = normal_operator(without_cache)(scan.board()[:, world.rank * ROWS :][:, :ROWS])
 
 began = time.perf_counter()
-exact = ista(normal_operator(without_cache), data_term, ITERATIONS)
+exact = fista(normal_operator(without_cache), data_term, ITERATIONS)
 between = time.perf_counter()
 # On several machines, leave `node` out: each rank then uses the node on its own machine.
 nodes = Cluster.open(sys.argv[1]).members()
@@ -72,8 +72,8 @@ with nearhit.connect(
     iterations=ITERATIONS,
     node=nodes[world.rank % len(nodes)].name,
 ) as cache:
-    normal = cache.linear(scan.normal, step=STEP, momentum=False, detail=DETAIL)
-    volume = ista(normal_operator(normal.many, cache.next_iteration), data_term, ITERATIONS)
+    normal = cache.linear(scan.normal, step=STEP, momentum=True, detail=DETAIL)
+    volume = fista(normal_operator(normal.many, cache.next_iteration), data_term, ITERATIONS)
     stats = cache.stats()
 ended = time.perf_counter()
 

@@ -15,7 +15,7 @@ import time
 
 import numpy as np
 from mpi4py import MPI
-from planes import DETAIL, STEP, Scan, ista, report
+from planes import DETAIL, STEP, Scan, fista, report
 
 import nearhit
 
@@ -28,7 +28,7 @@ job = {"job": "board", "geometry": {"n": N}}
 
 def normal_operator(cache):
     """On this rank's rows of the volume. Under a tolerance of 0, it only does the exchange."""
-    split = cache.split_operator("normal", world, step=STEP, momentum=False, detail=DETAIL)
+    split = cache.split_operator("normal", world, step=STEP, momentum=True, detail=DETAIL)
     on_planes = split.wrap(scan.normal)
     return lambda rows: scan.to_volume(on_planes(scan.to_planes(rows)))
 
@@ -37,7 +37,7 @@ with (
     nearhit.open_state(sys.argv[1], world, iterations=ITERATIONS, **job) as state,
     nearhit.connect(None, tolerance=0, **job) as no_cache,
 ):
-    volume = state.array("volume", (scan.slices, N, N), "f4", axis=1)
+    volume, ahead = (state.array(name, (scan.slices, N, N), "f4", axis=1) for name in "va")
     exact_normal = normal_operator(no_cache)
     data_term = exact_normal(scan.board()[:, state.rows(volume)])
     left = range(state.resume(), ITERATIONS)
@@ -48,12 +48,13 @@ with (
         for k in left:
             if k == DIES_IN and world.rank == world.size - 1:
                 os.kill(os.getpid(), signal.SIGKILL)
-            volume[...] = np.maximum(volume - normal(volume) + data_term, 0)
+            new = np.maximum(ahead - normal(ahead) + data_term, 0)
+            ahead[...], volume[...] = new + k / (k + 3) * (new - volume), new
             if (k + 1) % SAVE_EVERY == 0 and k + 1 < ITERATIONS:
                 state.save(k + 1)
         hits = cache.stats()["hits_local"] / (scan.planes * len(left))
     between = time.perf_counter()
-    exact = ista(exact_normal, data_term, ITERATIONS)
+    exact = fista(exact_normal, data_term, ITERATIONS)
     exact_seconds = (time.perf_counter() - between) * len(left) / ITERATIONS
 
     error, exact = world.gather(volume - exact), world.gather(exact)

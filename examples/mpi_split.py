@@ -1,4 +1,4 @@
-"""An mpi4py ISTA for a laminography scan, timed with and without a split operator.
+"""An mpi4py FISTA for a laminography scan, timed with and without a split operator.
 
 mpirun -n 4 python -m mpi4py examples/mpi_split.py [SIZE]
 
@@ -10,7 +10,7 @@ import time
 
 import numpy as np
 from mpi4py import MPI
-from planes import DETAIL, STEP, Scan, ista, report
+from planes import DETAIL, STEP, Scan, fista, report
 
 import nearhit
 
@@ -40,13 +40,13 @@ def on_rows(on_planes):
 data_term = on_rows(by_alltoall)(scan.board()[:, world.rank * ROWS :][:, :ROWS])
 
 began = time.perf_counter()
-exact = ista(on_rows(by_alltoall), data_term, ITERATIONS)
+exact = fista(on_rows(by_alltoall), data_term, ITERATIONS)
 between = time.perf_counter()
 with nearhit.connect(
     None, job="board", geometry={"n": scan.n}, tolerance=0.1, iterations=ITERATIONS
 ) as cache:
-    split = cache.split_operator("normal", world, step=STEP, momentum=False, detail=DETAIL)
-    volume = ista(on_rows(split.wrap(scan.normal)), data_term, ITERATIONS)
+    split = cache.split_operator("normal", world, step=STEP, momentum=True, detail=DETAIL)
+    volume = fista(on_rows(split.wrap(scan.normal)), data_term, ITERATIONS)
     hits = cache.stats()["hits_local"] / (scan.planes * ITERATIONS)
 ended = time.perf_counter()
 

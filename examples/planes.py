@@ -1,4 +1,4 @@
-"""The problem that the ISTA examples solve: a circuit board from a laminography scan.
+"""The problem that the FISTA examples solve: a circuit board from a laminography scan.
 
 A transform along z turns the volume `[z, y, x]` into one complex plane for each vertical frequency
 of the detector. Projecting and backprojecting is then a 2-D NUFFT and its adjoint on each plane.
@@ -66,11 +66,12 @@ class Scan:
         return plan
 
 
-def ista(normal: Callable[..., np.ndarray], data_term: np.ndarray, iterations: int) -> np.ndarray:
+def fista(normal: Callable[..., np.ndarray], data_term: np.ndarray, iterations: int) -> np.ndarray:
     """With a step of 1, and no negative densities."""
-    volume = np.zeros_like(data_term)
-    for _ in range(iterations):
-        volume = np.maximum(volume - normal(volume) + data_term, 0)
+    volume = ahead = np.zeros_like(data_term)
+    for k in range(iterations):
+        last, volume = volume, np.maximum(ahead - normal(ahead) + data_term, 0)
+        ahead = volume + np.float32(k / (k + 3)) * (volume - last)
     return volume
 
 

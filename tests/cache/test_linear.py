@@ -84,7 +84,8 @@ def test_neighbours_take_turns_so_that_each_call_has_as_many_misses(locations):
     assert np.bincount(computed)[12:].tolist() == [16 // LONGEST] * 16
 
 
-def test_the_errors_of_a_life_cancel():
+def test_the_errors_of_a_life_cancel(monkeypatch):
+    monkeypatch.setattr("nearhit.cache.turns.lives._FULL_SHARE_UNTIL", 1048)
     with connect(iterations=range(1000, 1048)) as cache:
         results = along_a_line(cache.linear(weak, **DECLARED))
     errors = (np.array(results) - along_a_line(weak))[12:]
@@ -285,7 +286,7 @@ def test_hits_are_found_after_a_start_that_had_no_hope(monkeypatch):
     [
         ({"step": 30}, 1, "the step times"),
         ({"step": 0.1}, 1, "under a longer step"),
-        ({"momentum": True}, 1, "only exact results"),
+        ({"momentum": True}, 1, "need the number of `iterations=`"),
         ({"detail": 1e-4}, 1, "times too fast"),
         ({}, 0, "less time"),
     ],
@@ -350,18 +351,29 @@ def test_a_false_declaration_ends_on_course_or_in_an_error(lie):
 @pytest.mark.parametrize(
     ("told", "momentum"), [({"step": 0.02}, False), ({}, True), ({"momentum": True}, True)]
 )
-def test_momentum_or_a_longer_step_gets_exact_results_and_no_error(told, momentum):
+def test_without_its_length_momentum_or_a_longer_step_gets_exact_results(told, momentum):
     with connect() as cache:
         x = solve(cache.linear(normal, **DECLARED | told).many, momentum=momentum)
     np.testing.assert_array_equal(x, solve(exactly, momentum=momentum))
 
 
-def test_a_step_that_grows_after_the_opening_ends_in_one_error():
-    cache, x, data = connect(), 0 * TRUTH, np.array(exactly(TRUTH))
-    for detail in 0.03, 0.3, 3:
-        many, x = cache.linear(normal, **DECLARED | {"detail": detail, "step": 0.02}).many, 0 * x
+@pytest.mark.parametrize("detail", [0.003, 0.03, 3])
+@pytest.mark.parametrize("grows_at", [12, 50])
+def test_a_step_that_grows_fiftyfold_after_the_opening_keeps_the_detail(grows_at, detail):
+    def solved(many):
+        x, data = 0 * TRUTH, np.array(exactly(TRUTH))
         for i in range(ITERATIONS):
-            x = x - (0.02 if i < 12 else 1) * (many(x) - data)
-    with pytest.raises(nearhit.NearhitError, match="steps by about"):
-        cache.close()
-    cache.close()
+            x = x - (0.02 if i < grows_at else 1) * (many(x) - data)
+        return x
+
+    with connect() as cache:
+        x = solved(cache.linear(normal, **DECLARED | {"detail": detail, "step": 0.02}).many)
+        assert share_of_hits(cache) > 0.3 or detail < 1
+    assert drift(x, exact := solved(exactly)) < 0.01 and np.abs(x - exact).max() < 0.1 * detail
+
+
+def test_a_fista_that_announces_its_length_hits_and_stays_on_course():
+    with connect(iterations=ITERATIONS) as cache:
+        x = solve(cache.linear(normal, **DECLARED | {"momentum": True}).many, momentum=True)
+        assert share_of_hits(cache) > 0.3
+    assert drift(x, solve(exactly, momentum=True)) < 0.002

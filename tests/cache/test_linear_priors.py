@@ -1,13 +1,22 @@
 """`linear` in solvers whose momentum or prior once sent it off course, or into an error."""
 
+import time
+from itertools import count, islice
+
 import numpy as np
 import pytest
 from scipy import ndimage
 
 import nearhit
+from benchmarks.reuse import momentum as sweep
 from tests.cache.coupled_planes import CASES, Case, outcome
 
 SIDE, SLICES = 12, 4
+
+
+@pytest.fixture(autouse=True)
+def patient(monkeypatch):
+    monkeypatch.setattr("nearhit.cache.operator_entries.DEADLINE", 10.0)
 
 
 def gradient(x):
@@ -61,24 +70,56 @@ def drift(gain, detail, weight, inner, iterations=80, momentum=True):
     ("gain", "detail", "weight", "inner"),
     [(0.1, 0.3, 0.006, 50), (0.1, 1, 0.02, 3), (0.03, 1, 0.05, 3)],
 )
-def test_a_fista_gets_its_exact_answer_however_it_is_declared(
+def test_a_fista_that_never_settles_stays_on_course_however_it_is_declared(
     gain, detail, weight, inner, momentum
 ):
-    assert drift(gain, detail, weight, inner, 150, momentum) == 0
+    assert drift(gain, detail, weight, inner, 150, momentum) < 0.001
 
 
 @pytest.mark.parametrize("case", CASES, ids=lambda case: f"{case.solver} {case.prior} {case.seed}")
 def test_a_solve_on_coupled_planes_ends_on_course_without_an_error(case):
     drift, change, hits = outcome(case)
     assert drift < 0.01 and change < 0.1
-    assert bool(hits) == (case.solver not in ("FISTA", "heavy ball"))
+    assert hits or case.solver != "ISTA" or case.gain < 0.1  # which could hide a longer step
 
 
-def test_a_step_far_below_a_short_admms_ends_in_an_error():
-    with pytest.raises(nearhit.NearhitError, match="steps by about"):
-        outcome(Case("ADMM", "L1", 0, 0.003, 0.9, 1, step=0.01))
+@pytest.mark.parametrize("seed", range(6))
+@pytest.mark.parametrize(("step", "detail"), [(0.01, 0.003), (0.1, 0.003), (0.01, 0.1)])
+def test_a_false_step_that_a_short_admm_hides_keeps_the_detail(step, detail, seed):
+    assert outcome(Case("ADMM", "L1", seed, detail, 0.9, 1, step=step))[1] < 0.1
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="its outer steps hide its reaction")
-def test_a_false_step_that_a_short_admm_hides_keeps_the_detail():
-    assert outcome(Case("ADMM", "L1", 2, 0.003, 0.9, 1, step=0.01))[1] < 0.1
+@pytest.mark.parametrize("hides", [False, True])
+@pytest.mark.parametrize(("light", "detail"), [(0.3, 0.3), (0.01, 0.03)])
+@pytest.mark.parametrize("iterations", [80, 200])
+def test_a_fista_with_an_inexact_prox_that_settles_gets_hits(iterations, light, detail, hides):
+    setting = sweep.Setting(weight=1e-4, light=light, detail=detail, iterations=iterations)
+    outcome = sweep.measure(setting._replace(shape=(8, 16, 16)), hides)
+    assert outcome.on_course and outcome.hits > 0.02, outcome
+
+
+@pytest.mark.parametrize("seed", [3057, 3277, 3517])
+def test_a_solver_that_restarts_or_rings_after_hits_ends_in_an_error(seed):
+    outcome = sweep.measure(sweep.Setting.drawn(seed))
+    assert outcome.hits and outcome.refused, outcome
+
+
+@pytest.mark.parametrize("cost_rule", [False, True])
+def test_a_fista_that_overruns_its_length_and_then_rings_ends_in_an_error(cost_rule, monkeypatch):
+    """Also where the cache has long stepped aside. Each look at the clock takes 1 ms."""
+    ticks, solve = (
+        count(),
+        sweep.Solve(sweep.Setting(weight=0.001, inner=1, shape=(4, 12, 12), iterations=300)),
+    )
+    monkeypatch.setattr(time, "monotonic", lambda: next(ticks) * 1e-3)
+
+    def slow(x, location):
+        next(islice(ticks, 500, None))
+        return solve.plane(x, location)
+
+    options = {"tolerance": 0.1, "iterations": 60, "cost_rule": cost_rule}
+    cache = nearhit.connect(None, job="j", geometry={}, **options)
+    solve.solve(cache.linear(slow, step=1, momentum=True, detail=1).many)
+    with pytest.raises(nearhit.NearhitError, match="began to ring"):
+        cache.close()
+    cache.close()

@@ -84,7 +84,8 @@ def test_nodes_that_declare_unlike_steps_and_details_go_by_the_strictest():
 
     unlike = hits(lambda rank: {"step": 1 - rank / 9, "momentum": False, "detail": 3 + rank})
     assert unlike == hits(lambda rank: {"step": 1, "momentum": False, "detail": 3}) != {0}
-    assert hits(lambda rank: {"step": 1, "momentum": rank == 2, "detail": 3}) == {0}
+    cautious = hits(lambda rank: {"step": 1, "momentum": rank == 2, "detail": 3})
+    assert cautious == hits(lambda rank: {"step": 1, "momentum": True, "detail": 3}) != unlike
 
 
 def test_repeats_are_told_apart_although_a_node_has_the_same_rows_in_each():

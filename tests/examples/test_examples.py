@@ -11,8 +11,8 @@ from tests.examples.running import WITHOUT_THE_CLOCK, check_gain, number, run
 MPIRUN = ["mpirun", "-n", "2", sys.executable, "-m", "mpi4py"]
 
 
-@pytest.mark.parametrize("example", ["laminography_ista.py", "pyproximal_ista.py"])
-def test_an_ista_skips_many_transforms_and_keeps_its_detail(example):
+@pytest.mark.parametrize("example", ["laminography_fista.py", "pyproximal_fista.py"])
+def test_a_fista_skips_many_transforms_and_keeps_its_detail(example):
     pytest.importorskip("pyproximal")
     check_gain(run(example, 64, launcher=[sys.executable, "-c", WITHOUT_THE_CLOCK]))
 
@@ -31,4 +31,4 @@ def test_mpi_ranks_reuse_each_others_results(tmp_path):
     with local.private(tmp_path, 2):
         said = run("mpi_ranks.py", tmp_path, 96, launcher=[*MPIRUN, "-c", WITHOUT_THE_CLOCK])
     assert number("# remote hits", said) > 0
-    check_gain(said, least_hits=20)  # the rank without the strongest plane gets none
+    check_gain(said, least_hits=25)

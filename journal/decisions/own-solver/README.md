@@ -12,9 +12,10 @@
 | [evicting-by-the-cycle](evicting-by-the-cycle.md) | Keep a stable subset, where LRU would keep nothing useful | 0.1.0 | stands |
 | [exact-repeats](exact-repeats.md) | Inputs that repeat within an iteration skip the gates and have their own account, and trials go to the longest waiting | 0.4.0 | stands |
 | [keywords-by-signature](keywords-by-signature.md) | A function gets `location=` and `scale=` by its signature, and an ambiguous call stops | 0.4.0 | stands |
+| [lives-under-momentum](lives-under-momentum.md) | A solver with momentum gets lives near its end while its path is smooth, and must end settled; errors count as under the longest stable step | 0.6.0 | stands |
 | [one-gate](one-gate.md) | Solvers that are declared by their kind get one cap on a blend's residual, in place of two sets of gates and the watch for false declarations | 0.6.0 | stands |
 | [one-pass-for-a-hit](one-pass-for-a-hit.md) | A hit reads its input once and its result once | 0.1.0 | stands |
-| [planned-lives](planned-lives.md) | A solver without momentum that declares its step gets results that serve up to four calls, under limits on the largest change of any one value | 0.6.0 | stands |
+| [planned-lives](planned-lives.md) | A solver that declares its step gets results that serve up to four calls, under limits on the largest change of any one value | 0.6.0 | stands |
 | [probing-together](probing-together.md) | Clients in lockstep probe in the same rounds | 0.1.0 | Replaced: Its budgets, by [cheap-calls](cheap-calls.md) |
 | [split-operator-for-users](split-operator-for-users.md) | An adapter for MPI solvers that owns the exchange | 0.1.0 | stands |
 | [state-for-any-solver](state-for-any-solver.md) | A user's ranks form a mesh of their own and run the jobs' saves, as a job that is never queued | 0.6.0 | stands |

@@ -1,5 +1,5 @@
 ---
-summary: A solver without momentum that declares its step gets results that serve up to four calls, under limits on the largest change of any one value
+summary: A solver that declares its step gets results that serve up to four calls, under limits on the largest change of any one value
 status: stands
 release: 0.6.0
 ---
@@ -107,6 +107,8 @@ A chunk's note holds its plan, four keys and its two entries, and goes to the in
 A note is sent and waited for, since a request that is only posted may stay half written until the client's next call.
 
 ## Momentum gets no lives
+
+[Lives under momentum](lives-under-momentum.md) has since replaced this, and the error for a false step.
 
 The FISTA figures above, and the first section on false declarations, are of the first rule. An independent fuzzer then found four faults in it:
 

@@ -158,7 +158,7 @@ class Cache:
 
         Args:
             step: the factor by which the solver multiplies results; the largest, if it varies.
-            momentum: whether the solver has any, as FISTA does. All its results are then exact.
+            momentum: whether the solver has any, as FISTA does. It then needs `iterations`.
             detail: the faintest contrast that matters, in the units of the input's values.
             spread: over how many input values a transform has spread each value of the unknown.
                 1 if the chunks are pieces of it. By default, the number of locations.
@@ -268,7 +268,7 @@ class Cache:
 
     @untraced
     def close(self) -> None:
-        """Raises, once closed, if a false `solver=` may have sent the solve off course."""
+        """Raises, once closed, if reused results may have sent the solve off course."""
         self._context.store.close()
         while self._groups:
             self._groups.pop().close()
@@ -305,6 +305,7 @@ def _lives(
         positive_number(detail, "detail", DETAIL),
         context.tolerance,
         None if spread is None else max(positive_number(spread, "spread", _SPREAD), 1.0),
+        context.iterations,
     )
 
 

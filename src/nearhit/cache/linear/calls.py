@@ -37,7 +37,6 @@ _STRAIGHT = 0.01  # of a step: a smaller bend may be rounding
 _TURN = 2 * LONGEST  # steps: no stable solver bends by more in reaction to a life's end
 _FEW = 10  # calls for each hit
 _ADAPTING = 0.1
-_MOMENTUM = "a solver with momentum gets only exact results, since it can amplify any error"
 _UNSEEN = Seen(*[math.inf] * 5)
 
 
@@ -77,7 +76,7 @@ class Calls:
         self._handover = Handover(entries, self._places.release)
         self._reaction = Reaction(lives)
         self._first = self._now = (self._context.iterations or range(0)).start
-        self._may_hit = lives.tolerance >= RESOLUTION and not lives.momentum
+        self._may_hit = lives.tolerance >= RESOLUTION
         self.warns = True
         """Whether it is to say, on closing, why it had few hits."""
         self._has_calls = False  # since `_now` began
@@ -92,6 +91,8 @@ class Calls:
             calls, arrived = self._admit(xs, locations)
         now, followed = self._now, [call for call in calls if call.is_followed]
         scale = self._look_up(followed, arrived, now) if followed else 0.0
+        if len(followed) < len(calls):
+            self._watch([call for call in calls if not call.is_followed], now)
         missed = [call for call in calls if call.y is None]
         inputs = (self._input(call, now, scale) for call in missed)
         results = compute([call.location for call in missed], inputs) if missed else ()
@@ -114,12 +115,17 @@ class Calls:
         why, self.warns = self.warns and self.stats()["stepped_aside"], False
         if why and _FEW * counts.hits < counts.lookups + counts.bypassed:
             log.warning("the operator %s had few hits: %s", name, why)
-        self._reaction.finish(name)
+        lives = self._lives
+        has_held, lives.has_held = lives.has_held, False  # so that it raises only once
+        if has_held and lives.has_momentum:
+            lives.settling.require(name, self._now)
 
     def stats(self) -> dict[str, Any]:
         counts = self._entries.counts
-        report = counts.as_dict() | self._places.report(counts)
-        return report | {"stepped_aside": _MOMENTUM} if self._lives.momentum else report
+        report, lives = counts.as_dict() | self._places.report(counts), self._lives
+        if lives.momentum and not counts.lookups:
+            report["stepped_aside"] = lives.settling.hindrance(self._now - 1)
+        return report
 
     def _admit(
         self, xs: Sequence[np.ndarray] | np.ndarray, locations: Sequence[Any]
@@ -132,6 +138,7 @@ class Calls:
             self._unmarked += 1
         now, calls, arrived = self._now, [], []
         self._has_calls = True
+        is_waiting = self._lives.momentum and not self._lives.settling.may_open(now)
         for x, location, name in zip(xs, locations, names, strict=True):
             place = places.at(name)
             if place is None or place.called == now:  # a batch may hold a location twice
@@ -144,15 +151,19 @@ class Calls:
                 )
                 if now > self._first and not self._total:
                     self._handover.notice_move(now)
+                place.trail = []
             has_moved = is_new and self._handover.is_active(now)
             place.called = now
-            call.is_followed = self._may_hit and places.follows(place, now, has_moved)
+            may_hit = self._may_hit and (now < place.course.due or not is_waiting)
+            call.is_followed = may_hit and places.follows(place, now, has_moved)
             if call.is_followed:
                 scope = self._entries.scope(x, name, False, *modes_identity())
                 if place.path and (
                     scope != place.scope or not (has_moved or place.followed == now - 1)
                 ):
                     places.release(place)
+                elif not place.path:
+                    place.path = place.trail
                 place.scope = scope
                 arrived += [call] * has_moved
             elif place.path:
@@ -166,6 +177,7 @@ class Calls:
         if noted := [place for place in self._places.end_call(now) if place.note is not None]:
             self._handover.leave(noted, now, self._usage.recompute)
         self._reaction.end_call()
+        self._lives.settling.end_call(self._lives.has_held)
         self._now, self._has_calls = now + 1, False
 
     def _look_up(self, calls: list[_Call], arrived: list[_Call], now: int) -> float:
@@ -189,6 +201,7 @@ class Calls:
             if not is_turn and (lag == 0 or (lag < LAGS and place.hit_at == now - 1)):
                 self._reaction.add(lag, *row[6:9])
             self._reaction.add_bend(*row[9:])
+            lives.settling.add(*row[:3])
             if lives.hits(course, now, seen, scale) and not lacks_result:
                 place.hit_at = now
                 self._keep_input(call, now, scale)
@@ -208,7 +221,7 @@ class Calls:
         if not norm < math.inf:
             key = zero
         orders, result = differences(key, place.path, _ORDERS), place.result
-        place.path, place.followed = orders[:_ORDERS], now
+        place.path, place.trail, place.followed = orders[:_ORDERS], orders[:2], now
         deadline = deadline_for(began - waited)
         if result and now < place.course.due:
             call.y, call.source = self._read(result, deadline), result
@@ -221,7 +234,7 @@ class Calls:
         gram = _vectors.gram([step, bend, key - result.key if result else zero, third, jump])
         carried = math.nan, math.nan
         has_jumped = place.jump is not None and place.course.life == 1
-        if self._lives.is_damped is None and len(orders) > _ORDERS and has_jumped:
+        if self._reaction.is_opening and len(orders) > _ORDERS and has_jumped:
             rest = bend + np.float32(self._lives.step) * jump
             (last_bend, product), _ = _vectors.gram([bend - third, rest])
             carried = product, last_bend + _STRAIGHT**2 * gram[0][0]
@@ -237,6 +250,21 @@ class Calls:
             gram[4][4],
             *carried,
         ]
+
+    def _watch(self, calls: list[_Call], now: int) -> None:
+        """Show `Settling` the inputs that bypass the cache. It costs one pass over each."""
+        lives, rows = self._lives, []
+        is_needed = lives.has_momentum and lives.has_held
+        is_useful = self._may_hit and lives.momentum and lives.settling.is_near_end(now)
+        for call in calls:
+            if not (is_needed or (is_useful and self._places.is_worth_a_key(call.place))):
+                call.place.trail = []
+                continue
+            orders = differences(self._context.sketch.of(call.x)[0], call.place.trail, 2)
+            call.place.trail, products = orders[:2], _vectors.gram([*orders])
+            rows.append([products[i][i] if i < len(orders) else math.inf for i in range(3)])
+        for row in self._summed(rows) if rows else ():
+            lives.settling.add(*row)
 
     def _read(self, entry: Entry, deadline: float, counts: bool = True) -> np.ndarray | None:
         """An entry's payload, unless fetching it would take longer than computing."""
@@ -361,13 +389,14 @@ class Calls:
         course, lives = place.course, self._lives
         if not math.isfinite(seen.step + course.peak):
             return None
-        if lives.is_damped is False or seen.step > seen.norm:
+        if seen.step > seen.norm:
             return False
         if now < self._first + _OPENING:  # stiff locations too, since they bend the others' paths
             return True
         if lives.is_stiff(course) or math.inf > seen.bend > seen.step:
             return False
-        return lives.load(course, now, seen, scale, 2) <= _FAR
+        may_hold = not lives.has_momentum or lives.settling.may_open(now)
+        return may_hold and lives.load(course, now, seen, scale, 2) <= _FAR
 
     def _summed(self, rows: list[list[float]]) -> list[list[float]]:
         return self._total(np.array(rows, float)).tolist() if self._total else rows

@@ -18,6 +18,7 @@ _GRACE = 0.02  # seconds: a loss too small to step aside for
 _LOSS_SHARE = 0.015  # of the compute time, that trials may lose
 _FIRST_COST = 1e-4  # seconds for a call on trial, until they are measured
 _FIRST_RATE = 1e9  # and its bytes a second
+_KEYS = 2.0  # times the expected cost of a miss, of which a key is about a fifteenth
 _SHORTEST_REST = 4  # calls
 _STALL = 3.0  # times the usual cost of a miss: a call that takes longer has lost its core
 _ADAPTING = 0.1
@@ -36,6 +37,8 @@ class Place:
     scope: bytes = b""
     path: list[np.ndarray] = field(default_factory=list)
     """The key of the input, and its differences in time."""
+    trail: list[np.ndarray] = field(default_factory=list)
+    """The same for `Settling`, also while the location is not followed."""
     result: Entry | None = None
     result_key: np.ndarray | None = None
     before: Entry | None = None
@@ -114,6 +117,10 @@ class Places:
         self._followed += follows
         self._bypassed += not follows
         return follows
+
+    def is_worth_a_key(self, place: Place) -> bool:
+        """Whether the function takes so long that one more pass over its input does no harm."""
+        return not self._context.cost_rule or place.seconds > _KEYS * _expected_cost(place)
 
     def count_bypassed(self, seconds: float) -> None:
         self._budget.record(seconds)

@@ -4,8 +4,8 @@ A result's *life* is the number of calls that it serves. A miss transforms the i
 expected in the middle of that life, so the life's errors cancel, and a hit needs no arithmetic.
 Neighbours take turns to miss.
 
-Only a solver that has shown that it has no momentum gets lives. One with momentum can look smooth
-and settling for many calls, and then turn unstable and amplify what their hits have left.
+No declaration is taken on trust. Errors count as under the longest step that the operator's gain
+allows, and a solver that moves as under momentum gets momentum's limits, and must settle.
 
 Four limits shorten a life:
 
@@ -27,10 +27,14 @@ from typing import NamedTuple
 import msgspec
 
 from nearhit.cache.keys.key import accepted_distance
+from nearhit.cache.turns.settling import Settling
 
 LONGEST = 4
 _MOST_LOAD = 1.0  # gain × step × life
+_MOST_LOAD_WITH_MOMENTUM = 2.7  # gain × step × life × (life + 2)
 _SHARE_OF_DETAIL = 0.06
+_SHARE_WITH_MOMENTUM = 0.007
+_FASTEST_WITH_MOMENTUM = 1.0
 _FIRST_SHARE_OF_DETAIL = 0.021  # until the solver's reaction to a hit has been measured
 _FULL_SHARE_UNTIL = 40  # the call after which that falls
 _FASTEST = 10.0  # details in a step
@@ -91,15 +95,22 @@ class Lives:
     """The rule, for one operator in one solve."""
 
     def __init__(
-        self, step: float, momentum: bool, detail: float, tolerance: float, spread: float | None
+        self,
+        step: float,
+        momentum: bool,
+        detail: float,
+        tolerance: float,
+        spread: float | None,
+        iterations: range | None,
     ) -> None:
         self.step, self.momentum, self.detail = step, momentum, detail
         self.is_damped: bool | None = None
-        """Whether the solver's path shows that it has no momentum. None until that is known."""
-        self.is_proven = False
-        """Whether it has also reacted to its hits as a gradient step does."""
+        """Whether the solver's path has shown that it has no momentum. None until that is known."""
+        self.is_measured = False
+        """Whether its reaction to hits has shown its step."""
+        self.settling, self.has_held = Settling(iterations), False
+        self._gain = 0.0  # the largest of any location
         self.tolerance = tolerance
-        self._highest = 0.0  # of the loads under a step of 1
         self._is_spread_told, self.spread = spread is not None, spread or 1.0
         """The number of values whose errors may meet in one value of the unknown."""
 
@@ -108,11 +119,17 @@ class Lives:
         if not self._is_spread_told:
             self.spread = max(self.spread, count)
 
+    @property
+    def has_momentum(self) -> bool:
+        """Whether the solver is said to have any, or moves as if it had."""
+        return self.momentum or self.is_damped is False
+
     def radius(self, scale: float) -> float:
         return accepted_distance(self.tolerance * scale, scale)
 
     def hits(self, course: Course, now: int, seen: Seen, scale: float) -> bool:
         """Whether the stored result serves call `now`. `scale` is the inputs' typical norm."""
+        self._gain = max(self._gain, course.gain)
         rings = math.inf > seen.bend > _RINGING * seen.step
         if rings and course.life > 1 and now >= max(course.cut_at, _SETTLED):
             course.longest, course.cut_at = course.life - 1, now + 2 * course.life
@@ -129,13 +146,12 @@ class Lives:
         elif course.middle < now - 1:
             course.losses = 0
         is_calm = seen.bend <= _RINGING * seen.step and now >= course.resumes
-        may_hold = self.is_damped and is_calm and self.haste(seen) <= 1
+        is_safe = not self.settling.hindrance(now) if self.has_momentum else self.is_damped
+        may_hold = is_safe and is_calm and self.haste(seen) <= 1
         course.life = self.longest(course, now, seen, scale) if may_hold else 1
         life = 1 + -(now + 1 + course.turn) % course.life
         course.due, course.middle, course.pace = now + life, now + (life - 1) / 2, seen.step
-        if life > 1:
-            load = self._error(course, scale, life) / _SHARE_OF_DETAIL
-            self._highest = max(self._highest, load, _stiffness(course, life))
+        self.has_held |= life > 1
         # Steps shorten as a solve settles.
         return (life - 1) / 2 - (life * life - 1) / (4 * (now + 3))
 
@@ -151,19 +167,18 @@ class Lives:
         if not ((radius := self.radius(scale)) > 0 and seen.step < math.inf):
             return math.inf
         fading = min((_FULL_SHARE_UNTIL + 10) / (now + 10), 1) ** 2
-        share = _SHARE_OF_DETAIL if self.is_proven else _FIRST_SHARE_OF_DETAIL * fading
-        error = self._error(course, scale, life) / share
+        share = _SHARE_OF_DETAIL if self.is_measured else _FIRST_SHARE_OF_DETAIL * fading
+        share = _SHARE_WITH_MOMENTUM * fading if self.has_momentum else share
+        # No solver is stable under a step of over 2 / gain. The first share has room for the 2.
+        step = max(self.step, 1 / (self._gain or math.inf))
+        error = step * self._error(course, scale, life) / share
         reach = seen.step * (life - 1) / 2 / radius
-        return max(self.step * max(error, _stiffness(course, life)), reach)
+        return max(error, self.step * self._stiffness(course, life), reach)
 
     def haste(self, seen: Seen) -> float:
         """How much of the limit on the input's speed it uses."""
-        return seen.speed * self._meeting / (_FASTEST * self.detail)
-
-    @property
-    def highest_load(self) -> float:
-        """On the limits, of any life so far, by today's `step`."""
-        return self.step * self._highest
+        fastest = _FASTEST_WITH_MOMENTUM if self.has_momentum else _FASTEST
+        return seen.speed * self._meeting / (fastest * self.detail)
 
     def hindrance(self, course: Course, now: int, seen: Seen, scale: float) -> Hindrance | None:
         """What has kept a miss from a longer life, if that is known."""
@@ -176,8 +191,9 @@ class Lives:
                 "the step times the function's norm is too large: {:.2f}",
                 self.step * course.gain,
             )
-        if self.is_damped is False:
-            return "the inputs move as under momentum, or under a longer step", 0
+        if why := self.has_momentum and self.settling.hindrance(now):
+            doubt = "the inputs move as under momentum, or under a longer step: "
+            return (why if self.momentum else doubt + why), 0
         haste = self.haste(seen) if seen.speed < math.inf else 0
         excess = max(self.load(course, now, seen, scale, 2), haste)
         return (
@@ -188,7 +204,7 @@ class Lives:
 
     def is_stiff(self, course: Course) -> bool:
         """Whether the location can never hold a result."""
-        return course.longest == 1 or self.step * _stiffness(course, 2) > 1
+        return course.longest == 1 or self.step * self._stiffness(course, 2) > 1
 
     @property
     def _meeting(self) -> float:
@@ -200,7 +216,7 @@ class Lives:
         of_detail = course.peak * self._meeting / self.detail
         return (life * life - 1) / 12 * max(of_detail, course.change / (_DRIFT * scale))
 
-
-def _stiffness(course: Course, life: int) -> float:
-    """How much of the limit on stability a life uses, under a step of 1."""
-    return course.gain * life / _MOST_LOAD
+    def _stiffness(self, course: Course, life: int) -> float:
+        """How much of the limit on stability a life uses, under a step of 1."""
+        most = _MOST_LOAD_WITH_MOMENTUM / (life + 2) if self.has_momentum else _MOST_LOAD
+        return course.gain * life / most

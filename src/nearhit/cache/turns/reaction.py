@@ -12,16 +12,13 @@ Bounds and regularisers weaken the reaction, but they weaken the effect of an er
 import math
 
 from nearhit.cache.turns.lives import Lives
-from nearhit.errors import NearhitError
 
 LAGS = 2
 """The calls after a jump in which the reaction is measured."""
 _LEAST_EXPLAINED = 0.03  # of a third difference's square; chance explains 0.002
-_CONCLUSIVE = 0.1  # the same for an error, since other locations' jumps can explain a little
 _FALSE_STEP = 2.0  # times the declared one
 _LASTING = 1.3  # the first factor over the second, in a solver with momentum
 _WITNESSES = 4  # calls that must have shown a reaction, since ADMM's outer step can mimic one
-_GROSS_LOAD = 8.0  # times a limit, for an error on fewer; mimicry has reached 2.5
 _OPENING = 8  # calls whose bends must show that the solver has no momentum
 _WINDOW = 5  # of those, at either end, whose mean counts
 _MOST_MOMENTUM = 0.15  # a step that is longer than declared adds its excess to the fit
@@ -36,7 +33,11 @@ class Reaction:
         self._momenta: list[float] = []
         self._pushes: list[tuple[int, float, float, float]] = []
         self._sums = [[0.0, 0.0, 0.0] for _ in range(LAGS)]
-        self._is_finished = False
+
+    @property
+    def is_opening(self) -> bool:
+        """Whether bends are still wanted, to show that the solver has no momentum."""
+        return self._lives.is_damped is None and not self._lives.momentum
 
     @property
     def _calls(self) -> float:
@@ -45,7 +46,7 @@ class Reaction:
 
     def add_bend(self, product: float, last: float) -> None:
         """Take in the last bend's product with what the gradient leaves of this, and its square."""
-        if self._lives.is_damped is None and math.isfinite(product + last):
+        if self.is_opening and math.isfinite(product + last):
             self._bends.append((product, last))
 
     def add(self, lag: int, third: float, product: float, jump: float) -> None:
@@ -65,9 +66,9 @@ class Reaction:
                 sums[i] += total / totals[0]
         (first, second), lives = (_factor(*sums) for sums in self._sums), self._lives
         is_lasting = -first > _LASTING * max(second, 0.0) and self._calls > 0
-        lives.is_proven = first < 0 < second and not is_lasting
-        if is_lasting and second > 0 and self._calls >= _WITNESSES:
-            lives.is_damped = False
+        lives.is_measured = first < 0 < second and self._calls >= _WITNESSES
+        if lives.is_measured:
+            lives.is_damped = not is_lasting
         step = min(-first / (1 + is_lasting), second if self._calls else math.inf)
         lives.step = _FALSE_STEP * step if step > _FALSE_STEP * self._step else self._step
 
@@ -80,21 +81,6 @@ class Reaction:
             if len(momenta) == _OPENING:
                 most = max(sum(momenta[:_WINDOW]), sum(momenta[-_WINDOW:])) / _WINDOW
                 self._lives.is_damped = most <= _MOST_MOMENTUM
-
-    def finish(self, name: str) -> None:
-        """Raise, once, if results were reused that the true step would have refused."""
-        lives, was_finished, self._is_finished = self._lives, self._is_finished, True
-        weight, product, jump = self._sums[0]
-        is_longer = (
-            lives.step > self._step and product**2 > min(_CONCLUSIVE * max(weight, 3), 1) * jump
-        )
-        most_load = 1 if self._calls >= _WITNESSES else _GROSS_LOAD
-        if is_longer and lives.highest_load > most_load and not was_finished:
-            raise NearhitError(
-                f"the operator {name!r} is declared with step={self._step:.2g}, but its solver "
-                f"steps by about {lives.step / _FALSE_STEP:.2g}. Reused results may have "
-                "changed faint features: solve again with the true step"
-            )
 
 
 def _factor(weight: float, product: float, jump: float) -> float:

@@ -1,12 +1,12 @@
-"""A laminography solver of your own: ISTA, with the cache under the transform of each plane.
+"""A laminography solver of your own: FISTA, with the cache under the transform of each plane.
 
-python examples/laminography_ista.py [SIZE]
+python examples/laminography_fista.py [SIZE]
 """
 
 import sys
 import time
 
-from planes import DETAIL, STEP, Scan, ista, report
+from planes import DETAIL, STEP, Scan, fista, report
 
 import nearhit
 
@@ -23,13 +23,13 @@ def without_cache(volume):
 data_term = without_cache(scan.board())
 
 began = time.perf_counter()
-exact = ista(without_cache, data_term, ITERATIONS)
+exact = fista(without_cache, data_term, ITERATIONS)
 between = time.perf_counter()
 with nearhit.connect(
     None, job="board", geometry={"n": N}, tolerance=0.1, iterations=ITERATIONS
 ) as cache:
-    normal = cache.linear(scan.normal, step=STEP, momentum=False, detail=DETAIL)
-    volume = ista(lambda v: scan.to_volume(normal.many(scan.to_planes(v))), data_term, ITERATIONS)
+    normal = cache.linear(scan.normal, step=STEP, momentum=True, detail=DETAIL)
+    volume = fista(lambda v: scan.to_volume(normal.many(scan.to_planes(v))), data_term, ITERATIONS)
     hits = cache.stats()["hits_local"] / (scan.planes * ITERATIONS)
 ended = time.perf_counter()
 

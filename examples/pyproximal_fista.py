@@ -1,6 +1,6 @@
-"""PyProximal's ISTA, unchanged, with the cache inside its normal operator.
+"""PyProximal's FISTA, unchanged, with the cache inside its normal operator.
 
-python examples/pyproximal_ista.py [SIZE]
+python examples/pyproximal_fista.py [SIZE]
 """
 
 import sys
@@ -34,6 +34,7 @@ def solve(normal):
         pyproximal.Box(lower=0),
         np.zeros(board.size, np.float32),
         tau=1.0,
+        acceleration="fista",
         niter=ITERATIONS,
     )
 
@@ -48,7 +49,7 @@ with nearhit.connect(
     None, job="board", geometry={"n": N}, tolerance=0.1, iterations=ITERATIONS
 ) as cache:
     volume = solve(
-        operator(cache.linear(scan.normal, step=STEP, momentum=False, detail=DETAIL).many)
+        operator(cache.linear(scan.normal, step=STEP, momentum=True, detail=DETAIL).many)
     )
     hits = cache.stats()["hits_local"] / (scan.planes * ITERATIONS)
 ended = time.perf_counter()

@@ -1,0 +1,106 @@
+"""Whether a solver with momentum settles, which decides if it amplifies the errors of hits.
+
+Momentum leaves next to no damping, so a small lag in the solver's own loop, such as a prox of a few
+warm-started steps, can make it *ring*: its path then bends by a large share of each step. Ringing
+that grows takes any error along, up to about its own size. A path that ends smooth, or with
+ringing too small to matter, has not amplified anything that matters.
+
+So lives begin only on a smooth path near the solve's end, and stop for good if it rings. That can't
+be foreseen for certain, so a solve that has had lives must also end settled.
+`journal/decisions/own-solver/lives-under-momentum.md` has the measurements.
+"""
+
+import math
+from collections import deque
+
+from nearhit.errors import NearhitError
+
+_HORIZON = 72  # the last calls of a solve, in which lives may begin
+_OPENING = 11  # bends that must have been seen before that
+_WINDOW = 4  # calls, which hold an outer step of ADMM or a turn of every life
+_SMOOTH = 0.33  # of a step: a bend under which lives may begin
+_RINGING = 0.42  # the same, over which they end for good
+_RESTART = 4.0  # the same, in a call in which a smooth path all but stops
+_RISING = 1.3  # times, that bends may grow in a window before the first life
+_HARMLESS = 6e-4  # of the inputs' norm: last bends that keep the drift, however long they ring
+_BEARABLE = 2e-2  # the same within the horizon
+_BEARABLE_IF_GROWN = 5e-3
+_ROUNDING = 1e-6
+_GROWN = 6.0  # times their least size
+
+
+class Settling:
+    """Follows the bends of all of an operator's locations together."""
+
+    def __init__(self, iterations: range | None) -> None:
+        self._end = iterations.stop if iterations else None
+        self._sums = [0.0, 0.0, 0.0]
+        self._of_step: deque[float] = deque([math.inf], _WINDOW)
+        self._of_norm: deque[float] = deque([0.0], _WINDOW)
+        self._seen, self._least = 0, math.inf
+        self._is_open = self._has_rung = self._has_restarted = False
+
+    def add(self, norm: float, step: float, bend: float) -> None:
+        """Take in the squares of one location's norms."""
+        if math.isfinite(norm + step + bend):
+            self._sums = [a + b for a, b in zip(self._sums, (norm, step, bend), strict=True)]
+
+    def end_call(self, has_held: bool) -> None:
+        """`has_held` says whether any life has begun."""
+        (norm, step, bend), self._sums = self._sums, [0.0, 0.0, 0.0]
+        if not norm:
+            return
+        self._of_step.append(math.sqrt(bend / step) if step else 0.0)
+        self._of_norm.append(math.sqrt(bend / norm))
+        self._seen += 1
+        if self._is_open:
+            is_restart = self._of_step[-1] > _RESTART and self._of_step[-3] < _RINGING
+            is_restart &= self._of_norm[-1] > _ROUNDING
+            self._has_rung |= is_restart or self._bend > _RINGING
+            self._has_restarted |= is_restart and has_held
+            self._least = min(self._least, max(self._of_norm))
+        elif self._seen >= _OPENING and self._bend < _SMOOTH:
+            self._is_open = self._of_step[-1] <= max(_RISING * self._of_step[0], _SMOOTH / 10)
+
+    def hindrance(self, now: int) -> str | None:
+        """Why no life may begin in this call."""
+        if self._end is None:
+            return "hits under momentum need the number of `iterations=` in `connect`"
+        if not self._seen:
+            return "the function takes too little time to watch a solver with momentum"
+        if self._has_rung or not self._is_open or self._bend > _SMOOTH:
+            return "the path rings, so momentum could amplify any error"
+        if not self._end - _HORIZON <= now < self._end:
+            return f"a solver with momentum hits only in the last {_HORIZON} of its `iterations=`"
+        return None
+
+    def is_near_end(self, now: int) -> bool:
+        """Whether the path has to be watched for lives to begin in time."""
+        end = self._end or 0
+        return end - _HORIZON - _OPENING - _WINDOW <= now < end and not self._has_rung
+
+    def may_open(self, now: int) -> bool:
+        """Whether lives may begin within a few calls, which measure each location."""
+        is_smooth = self._seen >= _OPENING - _WINDOW and self._bend < 2 * _SMOOTH
+        return is_smooth and self.is_near_end(now) and self.is_near_end(now - _OPENING)
+
+    def require(self, name: str, now: int) -> None:
+        """Raise unless the solve, whose last call is `now`, has ended settled."""
+        if self._has_restarted:
+            raise NearhitError(
+                f"the solver of the operator {name!r} stopped short, as in a restart or a line "
+                "search. Reused results may have caused that: solve again with `tolerance=0`"
+            )
+        size, is_late = max(self._of_norm), now > (self._end or 0) + _WINDOW
+        most = _BEARABLE_IF_GROWN if size > _GROWN * self._least else _BEARABLE
+        if self._bend > _SMOOTH and size > (_HARMLESS if is_late else most):
+            raise NearhitError(
+                f"the solver of the operator {name!r} began to ring after it had reused results, "
+                f"and its last steps still bend by {size:.2%} of the inputs. It may have amplified "
+                "their errors: solve again with `tolerance=0`, or with a more exact prox"
+            )
+
+    @property
+    def _bend(self) -> float:
+        """As a share of the step. Ringing shows in nearly every call, and a kick in one or two."""
+        return sorted(self._of_step)[len(self._of_step) // 2 - 1]
