@@ -58,6 +58,7 @@ _FEW_VIEWS, _ENOUGH_VIEWS = 0.3, 150  # for each column, and for any detector
 _MOST_HELD = 3.0
 """TV's weight times noise over peak, up to which the dual's 16 bits are fine enough for the solve
 not to follow their rounding."""
+_STEP_OF_SPECTRA = 2.0**-21  # of the densest shade
 _LEAST_PEAK = 1e-20  # under it, TV's weight and the cache's differences leave single precision
 
 
@@ -115,6 +116,18 @@ def detail_for_rounding(
     density = min(max(density, least * along_ray), max(most * share, 1) * along_ray)
     values = g.n**2 * g.nz * math.cos(g.tilt) / g.convolved_planes
     return _DETAIL * fineness * share * density * math.sqrt(values)
+
+
+def steps_of_set_up(problem: Problem, survey: Survey, lipschitz: float) -> tuple[float, float]:
+    """To which a cached job's spectra, and their backprojections, may be rounded on a link.
+
+    They move the volume about as much as float32's own rounding does. An exact job's are 0.
+    See journal/decisions/job/rounding-the-set-up.md.
+    """
+    g, fineness = problem.geometry, min((problem.tolerance or 0.0) / _FINE_TOLERANCE, 1.0)
+    share = min(share_of_detail(g, survey, problem.iterations, w) for w in problem.tv_weights)
+    step = _STEP_OF_SPECTRA * fineness * share * survey.shades.densest
+    return step, step / 2 * lipschitz / _longest_ray(g)
 
 
 def share_of_detail(geometry: Geometry, survey: Survey, iterations: int, tv_weight: float) -> float:

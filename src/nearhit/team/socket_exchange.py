@@ -89,12 +89,16 @@ class SocketExchange:
         answers: Sequence[np.ndarray],
         paced: bool = False,
         empty: Callable[..., np.ndarray] = np.empty,
+        is_pool_busy: bool = False,
     ) -> Trip:
-        """Collective, but it doesn't wait. The caller sends the trip's rows."""
+        """Collective, but it doesn't wait. The caller sends the trip's rows.
+
+        If the pool is busy for long, messages are unpacked as they arrive, lest they pile up.
+        """
         work = partial(self.busy.during, work)
         trip = Trip(
             self._mesh, self._pool, owners, source, work, target, answers, paced,
-            self._packings, empty, self.is_roomy,
+            self._packings, empty, self.is_roomy and not is_pool_busy,
         )  # fmt: skip
         with self._lock:
             self._trips = {call: each for call, each in self._trips.items() if not each.is_over}

@@ -8,6 +8,7 @@ import numpy as np
 import pytest
 
 import nearhit
+from benchmarks.reuse.trials import local_change
 from nearhit.cache.remote.fetch import SOCKETS_ONLY_VARIABLE
 from nearhit.lamino.simulation.scan import Simulation, Simulator
 from nearhit.lamino.simulation.scan_file import write_scan
@@ -15,6 +16,26 @@ from nearhit.state.offload.first_touch import touching
 from nearhit.state.offload.pager import in_memory
 from tests.recon.interrupted import finish, first_save
 from tests.recon.jobs import distance, read, simulate, start_recon, wait_for
+from tests.recon.killed_commands import at_start
+
+ONLY_THE_SET_UP_IS_ROUNDED = """
+import pathlib, msgspec
+from nearhit.backends.host.backend import HostBackend
+from nearhit.recon.worker.epoch import Epoch
+from nearhit.team.groups import Groups
+HostBackend.suited = lambda _, problem: msgspec.structs.replace(problem, tolerance=None)
+if {}:
+    from nearhit.team import groups
+    groups.MOST_UNGROUPED, Groups.should_relay = 1, lambda *_: True
+
+def counting(self, read=Epoch._read):
+    before, refills = self._mesh.bytes_sent, read(self)
+    if self._leads:
+        pathlib.Path("{}/sent").write_text(str(self._mesh.bytes_sent - before))
+    return refills
+
+Epoch._read = counting
+"""
 
 
 @pytest.mark.parametrize(
@@ -35,6 +56,22 @@ def test_sockets_give_the_same_volume_and_misfit(tmp_path, monkeypatch, recipe, 
     assert apart.bytes_sent > 5 * shared.bytes_sent
     assert np.array_equal(read(apart.volumes[0]), read(shared.volumes[0]))
     assert apart.misfit == pytest.approx(shared.misfit, rel=2e-3)
+
+
+@pytest.mark.parametrize("nodes, is_relayed", [(3, False), (4, True)])
+def test_a_cached_set_up_sends_a_third_less_and_moves_no_spot(
+    tmp_path, monkeypatch, nodes, is_relayed
+):
+    at_start(tmp_path, monkeypatch, ONLY_THE_SET_UP_IS_ROUNDED.format(is_relayed, tmp_path))
+    monkeypatch.setenv(SOCKETS_ONLY_VARIABLE, "1")
+    simulate(scan := tmp_path / "scan.h5", size=256, slices=16, angles=128, height=108)
+    volumes, sent = {}, {}
+    for cache in "off", "on":
+        given = {"lamino_angle": 20, "slices": 16, "nodes": nodes, "cache": cache}
+        volumes[cache] = read(nearhit.reconstruct(scan, out=tmp_path / cache, **given).volumes[0])
+        sent[cache] = int((tmp_path / "sent").read_text())
+    assert sent["on"] < 0.72 * sent["off"]
+    assert 0 < local_change(volumes["on"], volumes["off"]) < 3e-6
 
 
 def test_a_sweep_that_resumes_on_other_nodes_stays_on_course(tmp_path, monkeypatch, gate):

@@ -57,6 +57,8 @@ class DataTerm:
     ) -> None:
         self._backend, self._distrusted, self._fbp = backend, distrusted, None
         self.fitted_beam: ViewMeans | None = None
+        self.steps = 0.0, 0.0
+        """To which the spectra and their backprojections may be rounded on slow links."""
         self._margin: margin.Coarse | None = None
         if direct:
             from nearhit.lamino.operators.fbp import Fbp  # SciPy is slow to import
@@ -146,7 +148,7 @@ class DataTerm:
             and not backend.store.is_on_disk
             and self._distrusted is None
         ):
-            return StreamedSpectra(backend, work)
+            return StreamedSpectra(backend, work, self.steps)
         are_needed_again = backend.geometry.refilled or self._distrusted is not None
         return StackedSpectra(backend, work, cuts, not (are_needed_again or holds_frames))
 

@@ -16,6 +16,7 @@ from nearhit.backends.host.plane_stacks import AtOwners
 from nearhit.spans import length
 from nearhit.state.offload.pager import in_memory
 from nearhit.team.exchange import Work
+from nearhit.team.rounded import rounded_to
 from nearhit.team.socket_exchange import SocketExchange
 from nearhit.team.stacks import InMemory, Stack
 from nearhit.team.trip import Layout
@@ -46,8 +47,9 @@ class StackedSpectra:
 class StreamedSpectra:
     """Between machines, they travel while later frames are read."""
 
-    def __init__(self, backend: HostBackend, work: Work) -> None:
-        backend, g = backend, backend.geometry
+    def __init__(self, backend: HostBackend, work: Work, steps: tuple[float, float]) -> None:
+        """The spectra and the planes travel rounded to these `steps`, unless those are 0."""
+        g = backend.geometry
         self._planes, self._exchange = planes, exchange = (
             backend.planes.stacks.planes(),
             backend.planes.exchange,
@@ -59,9 +61,17 @@ class StreamedSpectra:
             backend.local.partition.owner_of(np.arange(g.planes)),
             list(planes.spread.local),
         )
-        self._trip = exchange.start(
-            owners, source, work, target, answers, paced=True, empty=in_memory
-        )
+        with exchange.packed(*map(rounded_to, steps)):
+            self._trip = exchange.start(
+                owners,
+                source,
+                work,
+                target,
+                answers,
+                paced=True,
+                empty=in_memory,
+                is_pool_busy=True,
+            )
         self._shape = g.planes, length(backend.local.angles), g.padded_width
         self._sending: dict[int, list[Future[None]]] = {}  # by the thread that filled the batch
         self.spectra: AtOwners = dict(zip(self._trip.own, self._trip.sources, strict=True))

@@ -1,0 +1,35 @@
+---
+summary: Between machines a cached job's spectra and backprojected planes travel in 19 bits a float, which moves the volume about as much as float32's own rounding
+status: stands
+release: 0.6.0
+---
+# Rounding the set-up's two trips
+
+**The problem.** On 16 machines the slab's reading and backprojection took 10 to 14 s, with the frames already on the nodes. Each node sends 0.84 GB of spectra and 1.14 GB of planes as floats,
+at 150 to 200 MB/s and 6.5 core-seconds a GB. So bytes set the pace.
+
+[Sixteen bits with a scale for each line](set-up-between-machines.md#what-was-rejected) had moved a faint tissue by up to 1.8%. But a float has bits that carry nothing: a transform's error is about the same
+in every coefficient, whatever its size. So one step for all values loses far less than a scale for each line.
+
+The largest change of a mean of 3³ voxels after 80 exact iterations, in millionths of the high density (`experiments/job_ends/rounded_set_up.py`):
+
+| Sample | A twentieth of today's steps | **Today's** | Four times |
+|---|---|---|---|
+| Chip, 256 | 0.7 | **1.1** | 2.9 |
+| Chip, 512 | 0.8 | **1.5** | 4.2 |
+| Particles, 192 | 0.5 | **0.9** | 2.0 |
+| Wide tissue of 0.2% contrast, 192 | 0.7 | **0.7** | 0.7 |
+| Solder under a TV weight of 0.3, 192 | 1.2 | **2.1** | 7.4 |
+| The chip of 512: bits of a spectrum's float, and of a plane's | 22.5, 23.9 | **18.0, 19.5** | 16.0, 17.5 |
+
+The first column is the floor: any change of the last bits moves the volume so much. Today's steps stay under twice that, and save 41% of the bytes. The tissue gets finer steps, as it does in its iterations, and saves 31%.
+A feature of 300 millionths may change by 30. Rounded alone, a step eight times as large cost the planes 13 to 48 millionths, since no view corrects an error in the missing cone.
+
+| Code | Bits for the chip's spectra and planes at like steps | Nanoseconds a float, both ways |
+|---|---|---|
+| Differences, planes of bytes and Zstandard, as on [the command's link](the-commands-link.md) | About 18.3 and 19 | About 6 |
+| **128 floats in the width of their largest count** | 18.0 and 19.5 | 1.0 to 1.5 |
+
+We had expected a fixed width to cost over a bit. It follows the spectrum's level from block to block, which makes up for that.
+
+An exact job keeps every bit. So do jobs on fast links, and those that keep their spectra for a refill or on disk.
