@@ -14,7 +14,8 @@ from nearhit.cluster import cluster_folder
 from nearhit.cluster.launch import local
 from nearhit.recon.command import serving
 from nearhit.recon.job import relay_messages as asked
-from tests.recon.jobs import TILT, read
+from nearhit.state.ledger import list_jobs
+from tests.recon.jobs import TILT, read, wait_for
 from tests.recon.killed_commands import BLIND, at_start
 
 OPTIONS = {"lamino_angle": TILT, "slices": 16, "iterations": 6}
@@ -24,6 +25,8 @@ from nearhit.recon.worker import finishing
 finishing._ROUNDED_FROM_BYTES = 0
 scan_stamp.file_status = lambda path: (0, 0, 0)
 volume_rows._LEAST_STRIP_BYTES = volume_rows._COMMIT_SECONDS = 0
+from nearhit.jobs.worker.save_schedule import Schedule
+Schedule.is_due_at_the_end, Schedule.seconds_of_long_writing = lambda *_: True, 600
 """
 
 
@@ -42,6 +45,11 @@ def solve(scan, tmp_path, monkeypatch):
     def solve(is_fatal=lambda _: False, name="v.h5", cache="off"):
         def noting(relay, request, payload):
             with one_at_a_time:
+                if cache == "on" and isinstance(request, asked.Write):
+                    [job] = list_jobs(cluster.registry)
+                    wait_for(
+                        lambda: list_jobs(cluster.registry)[job].saved_iteration == 6, "a save"
+                    )
                 requests.append(request)
                 if victims and is_fatal(requests):
                     os.kill(victims.pop().pids.agent, signal.SIGKILL)
@@ -73,9 +81,11 @@ def test_only_a_lost_nodes_frames_are_sent_again(solve, exact):
     assert Counter(times_sent(requests).values()) == {1: 48, 2: 16}
 
 
-def test_committed_rows_are_not_sent_again(solve, exact):
-    volume, requests = solve(lambda requests: len(of(asked.Commit, requests)) == 8)
-    np.testing.assert_array_equal(volume, exact)
+@pytest.mark.parametrize("cache", ["off", "on"])
+def test_committed_rows_are_not_sent_again(solve, exact, cache):
+    """A cached job saves its last iteration while it writes, since no other solve has its bits."""
+    volume, requests = solve(lambda requests: len(of(asked.Commit, requests)) == 8, cache=cache)
+    np.testing.assert_allclose(volume, exact, rtol=0, atol=(cache == "on") * 1e-4 * exact.max())
     kept = {each.cuts[0] for each in of(asked.Commit, requests)[:8]}
     again = {each.y0 for each in of(asked.Write, requests) if each.draft.epoch > 1}
     assert again and not again & kept

@@ -86,6 +86,7 @@ class FrameSender:
 
 def _send(scan: Scan, packing: threading.Semaphore, link: Connection) -> None:
     link.settimeout(_ANSWER_SECONDS)
+    link.trickle()  # the job's submission and its first messages share this link
     start, stop, room = link.receive(tuple[int, int, int])[0]
     for first, last in scan.projections.only(slice(start, stop)).batches():
         with packing:

@@ -71,6 +71,8 @@ class Files(Link):
         self._connections = connections_of(node, mesh)
         self.step = 0.0
         """To which voxels are rounded on their way to a command, unless it is 0."""
+        self.is_relayed = False
+        """The leader's: whether a command has begun a draft."""
         self._latest: tuple[tuple[Address, ...], JobSpec] = (), spec
 
     def _on_new_command(self, orders: Orders) -> None:
@@ -132,6 +134,7 @@ class Files(Link):
                     return [] if is_due else None
                 shutil.rmtree(draft.folder, ignore_errors=True)
         answer = self.commands.ask(asked.Begin(draft, wanted, solve)).content
+        self.is_relayed = True
         return msgspec.msgpack.decode(answer, type=asked.Committed)  # type: ignore[no-any-return]
 
     def write(self, draft: Draft, write_and_commit: Callable[[BlockSink], None]) -> None:

@@ -85,6 +85,8 @@ class Finishing:
         @cache
         def measure() -> list[Measured]:
             found = measure_volumes(self.backend, prepared, self.findings)
+            if files.is_relayed:  # the nodes now only wait for the command, so a save costs nothing
+                self.saving.stop_standing_by()
             return [each._replace(doubt=each.doubt or doubt) for each in found]
 
         while True:
