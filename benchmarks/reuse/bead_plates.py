@@ -6,6 +6,7 @@ Each seed draws the dose and the beads' density. The features have 300 millionth
 density. Each scan is solved in this process: exactly, and through the cache on each route.
 `incremental` is one machine's default, `whole` its `--cache on`, `rounded` the route between
 machines, `offloaded` that on a disk, and `resumed` is `rounded` with the entries lost twice.
+`ended` is `rounded` too, but planned for 80 iterations and then told to end after `--iterations`.
 Fails if a feature is over 10% off.
 """
 
@@ -15,10 +16,13 @@ from concurrent.futures import ThreadPoolExecutor
 from dataclasses import replace
 from functools import partial
 
+import msgspec
 import numpy as np
 
 from benchmarks.reuse.one_node import one_node
 from benchmarks.reuse.trials import Case, Outcome, Trial, on_each_core
+from nearhit.cache.policy.gates import DEFAULT_TOLERANCE
+from nearhit.engine.error_limits import CLOSING_ITERATIONS
 from nearhit.recon.job.memory import MemoryNeeds
 from nearhit.scans.volumes.drift import CONTRAST_LIMIT
 
@@ -31,7 +35,7 @@ KINDS = {
     "large": {"size": 512, "angles": 256, "slices": 128},
     "huge": {"size": 1024, "angles": 384, "slices": 256},
 }
-ROUTES = ("whole", "rounded", "incremental", "offloaded", "resumed")
+ROUTES = ("whole", "rounded", "incremental", "offloaded", "resumed", "ended")
 _USUAL_COUNTS = ("small=400", "deep=120", "cube=60")
 _CONTRAST = 3e-4
 _RESUMED_AFTER = (23, 50)  # iterations
@@ -52,14 +56,18 @@ def solve_on_route(trial: Trial, route: str, cores: int = 1) -> tuple[np.ndarray
     problem, memory = trial.problem(auto=route == "incremental"), None
     if route == "offloaded":
         memory = MemoryNeeds.of(trial.geometry, 1, cores).least_memory
-    streamed = route in ("rounded", "resumed")
+    if route == "ended":
+        problem = msgspec.structs.replace(problem, iterations=80, tolerance=DEFAULT_TOLERANCE)
+    streamed = route in ("rounded", "resumed", "ended")
     with one_node(problem, trial.survey, trial.data_term, streamed, memory, cores) as engine:
 
-        def lose_entries(iteration: int) -> None:
+        def disturb(iteration: int) -> None:
             if route == "resumed" and iteration in _RESUMED_AFTER:
                 engine.stop()
+            if route == "ended" and iteration == trial.case.iterations - CLOSING_ITERATIONS:
+                engine.set_length(0)
 
-        hits = engine.run(lose_entries).hit_rate
+        hits = engine.run(disturb).hit_rate
         return trial.output(engine.backend.volumes[0]), hits
 
 
@@ -85,10 +93,12 @@ def main() -> None:
     parser.add_argument("--at-once", type=int, help="scans; by default one for each core")
     parser.add_argument("--cores", type=int, default=1, help="for each scan")
     parser.add_argument("--contrast", type=float, default=_CONTRAST, help="of the features")
+    parser.add_argument("--iterations", type=int, default=80)
     options = parser.parse_args()
     counts = [each.split("=") for each in options.counts]
     scans = [(k, plate(k, options.seed + i)) for k, count in counts for i in range(int(count))]
-    cases, found = [replace(case, contrast=options.contrast) for _, case in scans], {}
+    asked = {"contrast": options.contrast, "iterations": options.iterations}
+    cases, found = [replace(case, **asked) for _, case in scans], {}
     results = on_each_core(partial(measure, options.routes, options.cores), cases, options.at_once)
     for (kind, case), outcomes in zip(scans, results, strict=True):
         for route, outcome in zip(options.routes, outcomes, strict=True):

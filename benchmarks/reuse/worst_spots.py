@@ -9,6 +9,7 @@ Features of 300 millionths of the 99th percentile are put there, and the scan is
 
 import argparse
 import sys
+from dataclasses import replace
 from functools import partial
 from typing import NamedTuple
 
@@ -59,7 +60,8 @@ def worst_spots(case: Case, route: str) -> Worst:
     exact, volume = trial.solve(None)[0], solve_on_route(trial, route)[0]
     changes = np.abs(_contrasts(volume - exact))
     changes /= np.maximum(np.abs(_contrasts(exact)), contrast / 4)
-    return Worst(hits, local, float(risks.max()), float(max(changes[spot] for spot in spots)))
+    measured = max((float(changes[spot]) for spot in spots), default=0.0)
+    return Worst(hits, local, float(risks.max()), measured)
 
 
 def _contrasts(volume: np.ndarray) -> np.ndarray:
@@ -103,9 +105,11 @@ def main() -> None:
     parser.add_argument("--seed", type=int, default=0, help="of each sample's first scan")
     parser.add_argument("--route", choices=ROUTES, default="rounded")
     parser.add_argument("--at-once", type=int, help="scans; by default one for each core")
+    parser.add_argument("--iterations", type=int, default=80)
     options = parser.parse_args()
     seeds, shape = range(options.seed, options.seed + options.scans), (options.size, options.slices)
     cases = [case_of(sample, *shape, seed) for sample in options.samples for seed in seeds]
+    cases = [replace(case, iterations=options.iterations) for case in cases]
     results = on_each_core(partial(worst_spots, route=options.route), cases, options.at_once)
     found: dict[str, list[Worst]] = {}
     for case, worst in zip(cases, results, strict=True):

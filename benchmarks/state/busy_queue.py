@@ -19,6 +19,7 @@ import nearhit
 from benchmarks.state.standing import Standing
 from nearhit.jobs.queue import endings
 from nearhit.jobs.records import JobRecords
+from nearhit.recon.job import file_waits
 from tests.recon.jobs import TILT, command, simulate, wait_for
 
 
@@ -82,10 +83,11 @@ class Desk:
 def main():
     parser = argparse.ArgumentParser(description=__doc__.splitlines()[0])
     parser.add_argument("--waiting", type=int, default=500)
-    parser.add_argument("--size", type=int, default=192, help="of the running job")
+    parser.add_argument("--size", type=int, default=320, help="of the running job")
     parser.add_argument("--memory", default="350M", help="enough for one job on each node")
     parser.add_argument("--seconds", type=float, default=20, help="for measuring each rate")
     arguments = parser.parse_args()
+    file_waits.LOOK = 3600  # or each call would look through all the others' threads every second
     with (
         tempfile.TemporaryDirectory() as name,
         Standing(Path(name), 3, arguments.memory) as standing,

@@ -14,10 +14,12 @@ _HOMES = {
     "connect": "nearhit.cache.client",
     "find_geometry": "nearhit.trials.search",
     "find_shifts": "nearhit.arrays.instrument",
+    "finish_job": "nearhit.jobs.client.steering",
     "list_jobs": "nearhit.recon.command.listing",
     "open_state": "nearhit.jobs.own.state",
     "reconstruct": "nearhit.recon.api",
     "reconstruct_batch": "nearhit.recon.batch.api",
+    "set_job": "nearhit.jobs.client.steering",
     "solve": "nearhit.arrays.solving",
 }
 

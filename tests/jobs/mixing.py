@@ -70,7 +70,7 @@ class Sizing:
 
 
 class Mixing(Job):
-    most_nodes = ROWS
+    most_nodes, most_iterations = ROWS, 10**6
 
     def __init__(self, spec):
         self.spec, self.iterations = spec, spec.iterations
@@ -114,6 +114,13 @@ class Epoch(BaseEpoch):
             resumed = [recovery.iteration for recovery in self._team.recoveries]
             report = Report(self.total(), self._mesh.size, resumed)
             self._link.conclude(self._record, report if self._leads else None, self._post)
+
+    @property
+    def length(self):
+        return self.last_iteration
+
+    def set_length(self, iterations):
+        self.last_iteration = max(iterations, min(self.iteration + 1, self.last_iteration))
 
     def total(self):
         return int(self._mesh.allreduce(np.array([self.state.sum()]))[0])

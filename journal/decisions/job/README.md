@@ -17,6 +17,7 @@
 | [screening-with-idle-nodes](screening-with-idle-nodes.md) | Workers that stand by measure a large scan for the command's screening, or are sent its frames meanwhile, and the command waits for none of them | 0.4.0 | stands |
 | [set-up-between-machines](set-up-between-machines.md) | Overlap the set-up's work with its sending | 0.1.0 | stands |
 | [solving-on-a-guess](solving-on-a-guess.md) | Start to solve while the scan is examined, and smaller savings | 0.1.0 | Replaced: The guess, by [one-path](../iteration/one-path.md) |
+| [steering](steering.md) | A job's length is a durable request that its leader votes in, and a cached solve that is cut short goes on for 12 iterations as a short solve | 0.6.0 | stands |
 | [the-checks-own-loops](the-checks-own-loops.md) | Screening's pass and the small solves are native, in place of overlapping them with other work | 0.4.0 | stands |
 | [the-commands-link](the-commands-link.md) | Frames and voxels pass the command packed, and are written directly | 0.2.0 | stands |
 | [the-ends-of-a-job](the-ends-of-a-job.md) | Where the time outside the iterations goes, the small savings that were made, and the command's link as the limit | 0.4.0 | stands |

@@ -1,4 +1,4 @@
-"""`nearhit jobs`: `list`, `preview`, `collect` and `cancel`."""
+"""`nearhit jobs`: `list`, `preview`, `finish`, `set`, `collect` and `cancel`."""
 
 import signal
 import sys
@@ -8,8 +8,9 @@ from typing import Annotated
 import typer
 
 from nearhit.errors import NearhitError
+from nearhit.recon.job.options import Priority
 
-app = typer.Typer(no_args_is_help=True, help="List, preview, collect and cancel jobs.")
+app = typer.Typer(no_args_is_help=True, help="List, preview, steer, collect and cancel jobs.")
 
 _Place = Annotated[
     str, typer.Argument(metavar="DIR|URL", help="A cluster, or the work folder of a private one.")
@@ -18,6 +19,16 @@ _Through = Annotated[
     int | None, typer.Option(min=0, help="Counted in the solved slab.", show_default="the middle")
 ]
 _Job = Annotated[str, typer.Argument(help="The job's id.")]
+_PlaceAndJob = Annotated[
+    list[str],
+    typer.Argument(metavar="[DIR|URL] JOB", help="A cluster or a work folder, and a job's id."),
+]
+_Cluster = Annotated[
+    str | None,
+    typer.Option(
+        metavar="DIR|URL", help="In place of the argument.", show_default="the folder with that job"
+    ),
+]
 _COLUMNS = "JOB", "STATUS", "ITERATION", "SAVED", "PLACE", "PRIORITY", "OWNER", "OUTPUT"
 _ROW = "{:<17} {:<11} {:<10} {:<6} {:<6} {:<9} {:<10} {}"
 
@@ -59,20 +70,47 @@ def preview(
 
 
 @app.command()
+def finish(words: _PlaceAndJob, cluster: _Cluster = None) -> None:
+    """End a job's iterations as soon as it can, and have it write its volume."""
+    from nearhit.jobs.client.steering import finish_job
+
+    place, job = _place_and_job(words, cluster)
+    print(f"job {job} ends after {finish_job(place, job)} iterations")
+
+
+@app.command("set")
+def set_(
+    words: _PlaceAndJob,
+    iterations: Annotated[int | None, typer.Option(help="In all. None is repeated.")] = None,
+    priority: Annotated[Priority | None, typer.Option(help="In the cluster's queue.")] = None,
+    cluster: _Cluster = None,
+) -> None:
+    """Change an unfinished job's length or priority. Its command stays the same."""
+    from nearhit.jobs.client.steering import set_job
+
+    place, job = _place_and_job(words, cluster)
+    if length := set_job(place, job, iterations=iterations, priority=priority):
+        print(f"job {job} ends after {length} iterations")
+    if priority:
+        print(f"job {job} has {priority} priority")
+
+
+def _place_and_job(words: list[str], cluster: str | None, out: str = ".") -> tuple[str, str]:
+    *places, job = [cluster, *words] if cluster else words
+    if len(places) > 1:
+        raise typer.BadParameter("name one cluster and one job")
+    if places:
+        return places[0], job
+    from nearhit.recon.command.collecting import find_place
+
+    return find_place(job, out), job
+
+
+@app.command()
 def collect(
-    words: Annotated[
-        list[str],
-        typer.Argument(metavar="[DIR|URL] JOB", help="A cluster or a work folder, and a job's id."),
-    ],
+    words: _PlaceAndJob,
     out: Annotated[str, typer.Option(metavar="VOLUME.h5", help="The volume to write.")],
-    cluster: Annotated[
-        str | None,
-        typer.Option(
-            metavar="DIR|URL",
-            help="In place of the argument.",
-            show_default="the folder with that job, here or beside --out",
-        ),
-    ] = None,
+    cluster: _Cluster = None,
     overwrite: Annotated[
         bool, typer.Option("--overwrite", help="Replace an existing volume.")
     ] = False,
@@ -81,10 +119,7 @@ def collect(
     from nearhit.cli.progress import progress_bar, summary
     from nearhit.recon.command import collecting
 
-    *places, job = [cluster, *words] if cluster else words
-    if len(places) > 1:
-        raise typer.BadParameter("name one cluster and one job")
-    place = places[0] if places else collecting.find_place(job, out)
+    place, job = _place_and_job(words, cluster, out)
     noticed: set[str] = set()
     for each in signal.SIGTERM, signal.SIGHUP:  # so that its drafts are deleted
         if signal.getsignal(each) == signal.SIG_DFL:

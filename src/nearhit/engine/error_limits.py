@@ -29,6 +29,8 @@ NO_HITS_TOLERANCE = 1e-5  # only identical inputs are within it
 _USUAL_ITERATIONS = 80
 """A shorter solve ends before errors fade, so its detail falls with the square of its length,
 and its largest tolerance with the cube."""
+CLOSING_ITERATIONS = 12
+"""Errors that were made for a longer solve fade in so many."""
 _EVEN_RANGE = 20.0
 """The most that the densest shade is over the faintest in ordinary samples, such as chips."""
 _SLIGHT_TILT, _WEAK_TV, _IF_UNDAMPED = math.radians(10), 0.3, 0.3

@@ -10,6 +10,7 @@ import math
 import numpy as np
 
 from nearhit.engine.backend import IncrementalPasses, Sums
+from nearhit.engine.error_limits import CLOSING_ITERATIONS
 from nearhit.engine.tally import Tally
 from nearhit.lamino.geometry import Geometry
 from nearhit.lamino.solver.momentum import momentum
@@ -17,6 +18,8 @@ from nearhit.lamino.solver.momentum import momentum
 _REFRESHES = (2, 5, 11, 22, 44)
 """After so many steps. The early ones are the longest, and leave the largest errors."""
 _LATER_REFRESHES = 40  # steps apart
+_SHORT = 60
+"""A solve of fewer steps ends with exact ones, since its last would leave large errors."""
 _STIFF_WAVES = 8.0
 """Planes with fewer across the slab keep single precision, since they amplify errors most."""
 _USUAL_NORM = 2.0**12
@@ -41,9 +44,11 @@ class IncrementalSolve:
         self._bound = 0.0  # on the norm of the last step of `ahead`
         self._scale = 0.0  # which that step was kept with
         self._steps = self._increments = 0
+        self._is_closing = False
 
     def step(self, done: int, shortening: float, from_zero: bool) -> Sums:
-        if not _is_refresh(done) and _LEAST_NORM <= self._scale * self._bound <= _MOST_NORM:
+        is_exact = _is_refresh(done) or self._is_closing
+        if not is_exact and _LEAST_NORM <= self._scale * self._bound <= _MOST_NORM:
             self.passes.convolve_step(_power_of_two(_MOST_NORM / (self._scale * self._bound)))
             self._increments += 1
         elif not from_zero:
@@ -57,6 +62,7 @@ class IncrementalSolve:
         return np.array([self._change])
 
     def judge(self, total: np.ndarray, done: int, iterations: int) -> None:
+        self._is_closing = iterations < _SHORT and iterations - done <= CLOSING_ITERATIONS
         if self._steps:
             self._norms = [*self._norms[-1:], math.sqrt(total[0])]
             now, last = (momentum(max(done - back, 0)) for back in (1, 2))

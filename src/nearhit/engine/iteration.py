@@ -5,11 +5,12 @@ import time
 from collections.abc import Callable, Iterator, Sequence
 from contextlib import contextmanager
 
-import msgspec
 import numpy as np
+from msgspec.structs import replace
 
 from nearhit.engine import payoff, step_size
 from nearhit.engine.backend import Backend, Start, Step, Sums
+from nearhit.engine.error_limits import CLOSING_ITERATIONS, tolerance_for
 from nearhit.engine.exact import ExactSolve
 from nearhit.engine.incremental import IncrementalSolve, stiff_planes
 from nearhit.engine.problem import Problem
@@ -55,7 +56,12 @@ class Engine:
     @property
     def last_iteration(self) -> int:
         """It grows if the solve has to start again."""
-        return self.problem.iterations + self.tally.discarded
+        return self.length + self.tally.discarded
+
+    @property
+    def length(self) -> int:
+        """The iterations that the volume will have had."""
+        return self.problem.iterations
 
     @property
     def is_done(self) -> bool:
@@ -98,8 +104,22 @@ class Engine:
     def resume(self, iteration: int, tally: Tally) -> None:
         """Go on from a state that has been loaded into the backend, given its `figures`."""
         self.iteration, self.tally = iteration, tally
+        if tally.length:
+            self._replan(tally.length)
         if tally.left_cache:
             self.stop()
+
+    def set_length(self, iterations: int) -> None:
+        """Between two steps, go on as a solve of so many. With 0 it ends as soon as it can.
+
+        Every node must pass the same, such as a number that follows from an iteration's sums.
+        At least one step is left, or `CLOSING_ITERATIONS` under the shorter solve's tighter limits
+        on errors. See `journal/decisions/job/steering.md`.
+        """
+        closing = CLOSING_ITERATIONS if self.tally.plans_errors else 1
+        soonest = min(self.iteration - self.tally.discarded + closing, self.length)
+        if (length := max(iterations, soonest)) != self.length:
+            self._replan(length)
 
     def run(self, each: Callable[[int], object] = lambda iteration: None) -> Tally:
         """Iterate to the end, calling `each` after every iteration. Returns the `figures`."""
@@ -121,6 +141,7 @@ class Engine:
         sums, votes = self._agree(mine, vote(), done + 1)
         if not np.isfinite(sums).all():
             raise NearhitError(f"the volume stopped being finite in iteration {self.iteration}")
+        tally.plans_errors |= not isinstance(self.solves[0], ExactSolve)
         tally.change.append(math.sqrt(sums[0].change / sums[0].size) if sums[0].size else 0.0)
         self._check_step_size(sums, is_first=not done)
         tally.iteration_seconds.append(time.perf_counter() - began)
@@ -151,6 +172,13 @@ class Engine:
     def hit_rate(self) -> float:
         """Of this engine's own lookups."""
         return self._count(Tally(), self._counted).hit_rate
+
+    def _replan(self, length: int) -> None:
+        """The solves have planned their next steps for the old end, so they are made anew."""
+        self.stop()
+        tolerance = self.problem.tolerance and tolerance_for(self.problem.tolerance, length)
+        self.problem = replace(self.problem, iterations=length, tolerance=tolerance)
+        self.tally.length = length
 
     def _new_solve(self, number: int) -> Solve:
         """On planes that stay in memory, hits cost more than they save."""
@@ -253,4 +281,4 @@ class Engine:
         names = "lookups", "hits_local", "near_misses", "bypassed"
         counts = [solve.counts for solve in self.solves if not isinstance(solve, ExactSolve)]
         totals = {name: sum(getattr(each, name) for each in (*tallies, *counts)) for name in names}
-        return msgspec.structs.replace(tallies[0], **totals)
+        return replace(tallies[0], **totals)

@@ -23,7 +23,7 @@ _MOST_STIFF = 0.5
 """The share of the planes in single precision, beyond which increments gain too little."""
 _LEAST_EVENNESS = 0.25
 """As a share of the detail. Beside dense markers, even a last bit moves the lighter parts."""
-_USUAL_ITERATIONS = 80  # a shorter solve does increments no harm
+_USUAL_ITERATIONS = 80  # a shorter solve closes its errors with exact steps
 _WEAKEST_TV = 0.1
 _STRONGEST_TV = 0.1
 """Its weight times noise over peak. The default weight is that strong in a very noisy scan."""

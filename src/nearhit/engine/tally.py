@@ -34,6 +34,10 @@ class Tally(msgspec.Struct):
     """
     initial_dropped: bool = False
     """Whether it began from zeros, since they fit the scan better than its initial volume."""
+    length: int | None = None
+    """The iterations to make, if they are no longer the problem's."""
+    plans_errors: bool = False
+    """Whether it has made errors that are planned to fade by its end, as any cached solve does."""
     left_cache: bool = False
     """Whether an earlier release went on exactly, since the cache did not pay."""
 

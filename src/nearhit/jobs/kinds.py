@@ -75,6 +75,8 @@ class Job(ABC):
 
     iterations: int
     most_nodes: int
+    most_iterations: int = 0
+    """The longest that it may be made as it runs, or 0 if its length is fixed."""
     outputs: tuple[str, ...] = ()
     """The paths that it writes, for the user."""
     home: str = ""

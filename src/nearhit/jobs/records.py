@@ -19,6 +19,7 @@ OWN_PROGRAM = "own program"
 """The state of a job that its user's program runs, and no worker."""
 BEFORE_ITERATING = ("starting", "reading", "loading")
 """The states of an epoch that has made no iteration yet."""
+AFTER_ITERATING = ("writing", "finishing", "done")
 AWAITING_HOLDERS = "waiting for one of their nodes to return. If none can, pass --restart"
 
 
@@ -51,6 +52,10 @@ class Progress(msgspec.Struct):
     """Whether the workers can't go on without a command."""
     out_of_reach: str = ""
     """The parts of the last save for whose holders the job waits without end, in words."""
+    discarded: int = 0
+    """Of the `iterations`, those before the solve began again. They come on top of its length."""
+    steered_to: int = 0
+    """The last length that was asked of the running job, once its team has taken that in."""
 
 
 Watcher = Callable[[Progress], None]
@@ -82,10 +87,10 @@ class PostedValue(Generic[Value]):
     """One value that the last writer sets."""
 
     def __init__(self, registry: Registry, key: str, kind: type[Value], old_key: str = "") -> None:
-        self._registry, self._key, self._kind, self._old_key = registry, key, kind, old_key
+        self._registry, self.key, self._kind, self._old_key = registry, key, kind, old_key
 
     def post(self, value: Value | None) -> None:
-        self._registry.post(self._key, msgspec.json.encode(value))
+        self._registry.post(self.key, msgspec.json.encode(value))
 
     def peek(self) -> Value | None:
         posted = self._read()
@@ -95,19 +100,19 @@ class PostedValue(Generic[Value]):
         return value
 
     def _read(self) -> bytes | None:
-        return self._registry.peek(self._key)
+        return self._registry.peek(self.key)
 
 
 class DurableValue(PostedValue[Value]):
     """One that outlasts a power loss."""
 
     def post(self, value: Value | None) -> None:
-        stored = self._registry.get(self._key)
+        stored = self._registry.get(self.key)
         # Whoever gets in between is the last writer.
-        self._registry.swap(self._key, stored.version if stored else 0, msgspec.json.encode(value))
+        self._registry.swap(self.key, stored.version if stored else 0, msgspec.json.encode(value))
 
     def _read(self) -> bytes | None:
-        stored = self._registry.get(self._key)
+        stored = self._registry.get(self.key)
         return stored.value if stored else None
 
 
@@ -129,6 +134,10 @@ class JobRecords:
         """That of the record's epoch, which a leader that was dropped can't replace."""
         key = f"reports/{self.job}/{record.run}.{record.epoch}"
         return DurableValue(self.registry, key, kind, self._shared_key("reports", record))
+
+    def length(self, record: JobRecord) -> PostedValue[int]:
+        """The iterations that were asked of this run since it began."""
+        return DurableValue(self.registry, finding_key(record.run, "length"), int)
 
     def collected(self, record: JobRecord) -> PostedValue[bool]:
         """Whether a command has had the report, which stays for any other that is attached."""

@@ -17,7 +17,7 @@ from nearhit.cluster.handle import Cluster
 from nearhit.cluster.launch import local_disks
 from nearhit.cluster.registry.base import RegistryUnavailable
 from nearhit.errors import NearhitError
-from nearhit.jobs.records import JobRecords, Orders, Settings
+from nearhit.jobs.records import AFTER_ITERATING, JobRecords, Orders, Settings
 from nearhit.state.errors import Fenced, StateLost
 from nearhit.state.ledger import Ledger, list_jobs
 from nearhit.state.records import JobRecord, counts_as_saved
@@ -29,7 +29,6 @@ WRITING_SECONDS = 60.0
 """The wait for a job that is writing its volume. Its last save is handed off meanwhile."""
 _FIRST_SAVE_SECONDS = 120.0
 """The wait for a job that has nothing saved, and so nothing to lose by waiting."""
-_WRITING = ("writing", "finishing", "done")
 _POLL = 0.05
 
 
@@ -122,7 +121,7 @@ def _await_last_save(cluster: Cluster, job_records: JobRecords) -> None:
             heard, heard_at = progress, awake()
         if progress and progress.state == "suspended":
             return
-        if progress and progress.state in _WRITING:
+        if progress and progress.state in AFTER_ITERATING:
             patience = max(patience, WRITING_SECONDS)
             if record.saved != copied:  # the launcher may not wait for the volume
                 with suppress(OSError, NearhitError):

@@ -18,7 +18,7 @@ from nearhit.cluster.handle import Cluster, Member
 from nearhit.errors import NearhitError
 from nearhit.jobs.kinds import Sizing
 from nearhit.jobs.queue import attendance, line, queue_record, room
-from nearhit.jobs.queue.line import Priority, Ticket
+from nearhit.jobs.queue.line import Ticket
 from nearhit.jobs.queue.placing import Placing, holdings
 from nearhit.jobs.queue.room import Holding
 from nearhit.jobs.team import Team
@@ -85,9 +85,11 @@ class Queue:
         self.shortage = placing.shortage
         return tickets
 
-    def set_priority(self, job: str, priority: Priority) -> None:
-        self._change(lambda ts: [replace(t, priority=priority) if t.job == job else t for t in ts])
-        self.advance()
+    def amend(self, job: str, **fields: object) -> None:
+        """Those of its ticket, if it has one."""
+        if self.ticket(job):
+            self._change(lambda ts: [replace(t, **fields) if t.job == job else t for t in ts])
+            self.advance()
 
     def suspend(self, job: str) -> None:
         """Free the room of a job that has ended its epoch to give way. It keeps its place."""

@@ -64,6 +64,13 @@ class Solver(Protocol):
     def last_iteration(self) -> int:
         """It may grow."""
 
+    @property
+    def length(self) -> int:
+        """The iterations up to that one which count."""
+
+    def set_length(self, iterations: int) -> None:
+        """Collective, between two steps. It may have to make more, and makes at least one."""
+
     def iterate(self, vote: Callable[[], Sequence[float]]) -> np.ndarray:
         """Take a step and count it. Then call `vote`, and return its sum over the nodes."""
 
@@ -100,6 +107,8 @@ class BaseEpoch(ABC):
         self._node, self._leads = team.members[mesh.rank], mesh.rank == 0
         self._job_records = JobRecords(cluster.registry, job)
         self._orders = self._job_records.orders.peek() or Orders(Settings())
+        self._asked_length = self._job_records.length(record)
+        self._length = self._leads and self._asked_length.peek()
         self._ledger = Ledger(cluster.registry, job)
         self._link = link = link or Link(self._job_records, cluster.secret, mesh)
         self._progress = Progress(job, iterations, nodes=mesh.size, epoch=record.epoch)
@@ -174,16 +183,18 @@ class BaseEpoch(ABC):
 
     def _iterate(self, solver: Solver, pool: Executor, pace: Pace | None = None) -> bool:
         """True after the last iteration, and False if the job was told to stop before it."""
-        self._solver, pace, at_start = solver, pace or Pace(), self._notes()
+        self._solver, pace = solver, pace or Pace()
+        self._steer(self._mesh.share(self._length or 0, int))
+        at_start = self._notes()
         self._progress.state = "solving"
-        while solver.iteration < (last := solver.last_iteration):
-            self._progress.iterations = self._saving.iterations = last
+        while solver.iteration < solver.last_iteration:
             began = time.perf_counter()
             agreed = solver.iterate(partial(self._vote, pace))
             self._recent_seconds.append(seconds := time.perf_counter() - began)
+            self._steer(int(agreed[5]))
             self._progress.iteration = iteration = solver.iteration
             self._saving.follow(self._orders.settings.save_every, int(agreed[3]))
-            pace.judge(agreed[5:], seconds, last - iteration)
+            pace.judge(agreed[6:], seconds, solver.last_iteration - iteration)
             if not agreed[4]:
                 self._release_inputs()
             self._on_iteration()
@@ -198,6 +209,15 @@ class BaseEpoch(ABC):
         if self._saving.can_save:
             self._link.await_commands_for(PARK_AFTER)
         return True
+
+    def _steer(self, length: int) -> None:
+        """Collective. A request counts once, so the solver may also choose its own end."""
+        solver, progress = self._solver, self._progress
+        if length and length != progress.steered_to:
+            solver.set_length(length)
+        with self._posting:
+            progress.iterations = self._saving.iterations = solver.last_iteration
+            progress.discarded, progress.steered_to = solver.last_iteration - solver.length, length
 
     def _park_if_unattended(self, pool: Executor) -> None:
         """Collective, after `CommandGone`. Save the solved state, and give up the nodes.
@@ -229,7 +249,7 @@ class BaseEpoch(ABC):
 
     def _vote(self, pace: Pace) -> list[float]:
         """What to save, whether to stop or to wait for saves, the copies, whether a first save is
-        still to come, and who was slow."""
+        still to come, the length that was asked for, and who was slow."""
         iteration, told = self._solver.iteration, self._leads and self._orders.suspend
         with self._timed("agree"):
             order = self._saving.decide(iteration, told) if self._leads else Order.NONE
@@ -238,7 +258,8 @@ class BaseEpoch(ABC):
         stop = told and not is_last and (bool(order) or not self._saving.can_save)
         copies = self._leads * (self._orders.settings.copies or 0)
         is_unsaved = self._leads and self._saving.can_save and not self._saving.saved
-        return [order, stop, pace.wants_quiet, copies, is_unsaved, *pace.measure()]
+        length = self._length or 0
+        return [order, stop, pace.wants_quiet, copies, is_unsaved, length, *pace.measure()]
 
     def _save(self, iteration: int, order: Order, notes: bytes, pool: Executor) -> None:
         with self._timed("stage"):
@@ -298,7 +319,9 @@ class BaseEpoch(ABC):
                 if not self._link.registry_is_down:
                     self._on_beat()
                     self._look_for_drains()
-                    self._look_for_urgent_jobs()
+                    if not self._progress.beat % _BEATS_TO_A_LOOK:
+                        self._length = self._asked_length.peek()
+                        self._look_for_urgent_jobs()
             self._mesh.ended.wait(_BEAT)
 
     def _look_for_drains(self) -> None:
@@ -310,8 +333,6 @@ class BaseEpoch(ABC):
 
     def _look_for_urgent_jobs(self) -> None:
         """A team that has not iterated yet gives way at once, and one that has at a save."""
-        if self._progress.beat % _BEATS_TO_A_LOOK:
-            return
         ticket, suspension = Queue(self._cluster).ticket(self._job), None
         if ticket and ticket.gives_way_to:
             suspension = Ending(gave_way(ticket.gives_way_to), planned=tuple(self._mesh.names))

@@ -54,6 +54,8 @@ def _listed(job_records: JobRecords, standing: Standing) -> ListedJob:
             return row
     if not place and (progress := job_records.progress.peek()):
         row.iteration = max(row.iteration, progress.iteration)
+        asked = None if status == "running" and progress.beat else job_records.length(record).peek()
+        row.iterations = asked or progress.iterations or row.iterations
     return row
 
 

@@ -1,5 +1,8 @@
 """The report of a finished job whose own was lost."""
 
+import dataclasses
+from typing import cast
+
 from msgspec.structs import replace
 
 from nearhit.recon.job.prepared import PreparedJob
@@ -18,6 +21,7 @@ def report_without_figures(job: str, prepared: PreparedJob, record: JobRecord) -
     doubted = set(paths) - {volume.path for volume in prepared.spec.volumes}
     with open_volume(paths[0]) as volume:
         parameters = dict(volume.parameters)
+    prepared = dataclasses.replace(prepared, length=cast(int, parameters.get("iterations")))
     return replace(report_of_paths(job, prepared, record, paths, doubted), parameters=parameters)
 
 

@@ -46,6 +46,8 @@ class PreparedJob:
     """With its `grid`."""
     is_examined: bool = True
     """False if `settled` is only `expected`."""
+    length: int | None = None
+    """The iterations that were made, if the job was steered."""
 
     @classmethod
     def of(cls, spec: JobSpec, settled: Settled) -> Self:
@@ -75,7 +77,8 @@ class PreparedJob:
     @property
     def problem(self) -> Problem:
         """The one that is iterated and saved."""
-        return replace(self.spec.problem, geometry=self.zoom.fine if self.zoom else self.geometry)
+        problem, geometry = self.spec.problem, self.zoom.fine if self.zoom else self.geometry
+        return replace(problem, geometry=geometry, iterations=self.length or problem.iterations)
 
     @property
     def shifts(self) -> ShiftTable:
@@ -203,6 +206,8 @@ class PreparedJob:
             "grid": g.n,
             "tolerance": self.problem.tolerance,
         }
+        if self.length:
+            used["iterations"] = self.length
         if region := self.spec.request.region:
             used |= {"first_x": region.x0, "first_y": region.y0, "full_width": length(g.crop)}
             used |= {"region": str(region), "coarse_voxel": self.zoom and self.zoom.factor}

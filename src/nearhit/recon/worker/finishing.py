@@ -4,7 +4,7 @@ import math
 import resource
 from collections.abc import Callable
 from contextlib import suppress
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, replace
 from functools import cache, partial
 
 import msgspec
@@ -65,6 +65,7 @@ class Finishing:
     def run(self, prepared: PreparedJob, tally: Tally) -> None:
         """Only the last step needs the registry, and the command need not wait for that."""
         mesh, files, doubt = self.mesh, self.files, prepared.spec.doubt
+        prepared = replace(prepared, length=tally.length)
         # A zoom's data lacks the shadow of an exterior that was solved with the floor.
         fits = prepared.spec.fits_levels and not prepared.zoom
         self._levels = [
@@ -90,7 +91,7 @@ class Finishing:
             return [each._replace(doubt=each.doubt or doubt) for each in found]
 
         while True:
-            prepared = PreparedJob(files.latest_spec(), prepared.settled)
+            prepared = replace(prepared, spec=files.latest_spec())
             report = self._deliver(sink, prepared, tally, measure)
             if mesh.share(report is not None, bool):
                 break
@@ -101,9 +102,9 @@ class Finishing:
 
     def _solve(self, prepared: PreparedJob, tally: Tally) -> str:
         """Every team has the same exact volume. A cached one is that of the epoch that ended it."""
-        if (problem := prepared.problem).tolerance is None:
-            return "exact"
-        saved, last = self.record.saved, problem.iterations + tally.discarded
+        saved, last = self.record.saved, prepared.problem.iterations + tally.discarded
+        if prepared.problem.tolerance is None:
+            return f"exact {last}"
         return f"epoch {saved.epoch if saved and saved.iteration == last else self.record.epoch}"
 
     def _deliver(

@@ -9,6 +9,7 @@ from nearhit.cluster.handle import Cluster
 from nearhit.cluster.registry.base import Registry
 from nearhit.jobs.kinds import Job, Seat, Sizing
 from nearhit.recon.job.findings import prepared_job
+from nearhit.recon.job.options import MOST_ITERATIONS
 from nearhit.recon.job.spec import JobSpec
 from nearhit.recon.queue import drafts, lost_finish, lost_runs
 from nearhit.recon.queue.capacity import JobSizing
@@ -21,6 +22,7 @@ class Reconstruction(Job):
     def __init__(self, spec: JobSpec) -> None:
         self.spec, self.iterations, self.most_nodes = spec, spec.problem.iterations, spec.most_nodes
         self.outputs, self.home = tuple(volume.path for volume in spec.volumes), spec.home
+        self.most_iterations = 0 if spec.problem.direct else MOST_ITERATIONS
         self.remade = () if spec.request.region and spec.request.may_zoom else (DATA_TERM, START)
 
     @classmethod

@@ -1,0 +1,126 @@
+"""Changing a job while it runs or waits: its length, and its priority.
+
+The length that was asked for is a durable value of the run. Every epoch's leader follows it.
+See journal/decisions/job/steering.md.
+"""
+
+import numbers
+import os
+import time
+from typing import get_args
+
+from nearhit.clock import awake
+from nearhit.cluster.handle import Cluster
+from nearhit.errors import NearhitError
+from nearhit.jobs.kinds import Job, load_job
+from nearhit.jobs.queue.admission import Queue
+from nearhit.jobs.queue.line import Priority
+from nearhit.jobs.queue.liveness import statuses
+from nearhit.jobs.records import AFTER_ITERATING, BEFORE_ITERATING, JobRecords, Progress
+from nearhit.state.records import JobRecord
+
+_POLL = 0.05
+_SILENCE = 10.0
+"""After so long without a beat, the request is left for the job's next team."""
+
+
+def finish_job(cluster: str | os.PathLike[str], job: str) -> int:
+    """Have a job write its volume as soon as it can. Returns the iterations that it will make.
+
+    `cluster` is a standing one, or a work folder. A cached solve first closes its errors, which
+    takes a few iterations. Those are counted only if the job is running.
+    """
+    steering = _Steering(Cluster.open(cluster), job)
+    if not steering.reached:
+        raise NearhitError(
+            f"job {job} has made no iteration yet; shorten it with `jobs set`, or cancel it"
+        )
+    return steering.ask_for(min(steering.reached, steering.length))
+
+
+def set_job(
+    cluster: str | os.PathLike[str],
+    job: str,
+    *,
+    iterations: int | None = None,
+    priority: Priority | None = None,
+) -> int | None:
+    """Change an unfinished job. Given `iterations`, returns how many it will make."""
+    handle = Cluster.open(cluster)
+    if iterations is None and priority is None:
+        raise NearhitError("give --iterations or --priority")
+    if priority not in (None, *get_args(Priority)):
+        raise NearhitError(f"--priority takes low, normal or high, not {priority!r}")
+    if priority and not Queue(handle).ticket(job):
+        raise NearhitError(f"job {job} is not in the queue of {handle.spec}")
+    length = None if iterations is None else _Steering(handle, job).set_length(iterations)
+    if priority:
+        Queue(handle).amend(job, priority=priority)
+    return length
+
+
+class _Steering:
+    """An unfinished job whose length can change, as it stands now."""
+
+    def __init__(self, cluster: Cluster, job: str) -> None:
+        self._cluster, self._job_records = cluster, JobRecords(cluster.registry, job)
+        self._job, (self._stored, self._record) = job, _steerable(self._job_records)
+        self._asked = self._job_records.length(self._record)
+        progress, saved = self._progress(), self._record.saved
+        self.length = self._asked.peek() or self._stored.iterations
+        self.reached = max(progress.iteration, saved.iteration if saved else 0) - progress.discarded
+
+    def set_length(self, iterations: int) -> int:
+        job, most = self._job, self._stored.most_iterations
+        if not (isinstance(iterations, numbers.Integral) and 1 <= iterations <= most):
+            raise NearhitError(f"--iterations must be 1 to {most}: {iterations!r}")
+        if iterations < self.reached:
+            raise NearhitError(
+                f"job {job} has made {self.reached} iterations already; `jobs finish` ends it"
+            )
+        if (length := self.ask_for(int(iterations))) < iterations:
+            raise NearhitError(
+                f"job {job} is already writing its volume, after {length} iterations. To go on "
+                "from that, pass it as --initial"
+            )
+        return length
+
+    def ask_for(self, iterations: int) -> int:
+        """What the team makes of it is stored too, so that a crash leaves the end where it is."""
+        is_running = statuses(self._cluster).get(self._job) == "running"
+        self._asked.post(iterations)
+        length = self._await_answer(iterations) if is_running else iterations
+        record = self._job_records.ledger.read()
+        if not (record and record.run == self._record.run and record.needs_state):
+            self._job_records.registry.delete(self._asked.key)
+        elif length != iterations and self._asked.peek() == iterations:
+            self._asked.post(length)
+        Queue(self._cluster).amend(self._job, iterations=length)
+        return length
+
+    def _await_answer(self, iterations: int) -> int:
+        heard, heard_at = None, awake()
+        while awake() - heard_at < _SILENCE:
+            if (progress := self._progress()) != heard:
+                heard, heard_at = progress, awake()
+            if progress.steered_to == iterations or progress.state in AFTER_ITERATING:
+                return progress.iterations - progress.discarded
+            is_setting_up = progress.state in BEFORE_ITERATING and not self._record.saved
+            if is_setting_up or progress.state == "waiting" or self._asked.peek() != iterations:
+                break
+            time.sleep(_POLL)
+        return iterations
+
+    def _progress(self) -> Progress:
+        return self._job_records.progress.peek() or Progress(self._job, self._stored.iterations)
+
+
+def _steerable(job_records: JobRecords) -> tuple[Job, JobRecord]:
+    job, record = job_records.job, job_records.ledger.read()
+    stored = load_job(job_records.ledger, record)
+    if not (record and record.needs_state):
+        has_finished = record and record.status == "done"
+        raise NearhitError(f"job {job} {'has finished' if has_finished else 'was cancelled'}")
+    if not stored.most_iterations:
+        raise NearhitError(f"job {job} has no iterations that nearhit could change")
+    return stored, record

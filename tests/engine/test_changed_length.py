@@ -1,0 +1,64 @@
+"""A solve whose length changes as it runs, against an exact one that had that length."""
+
+from dataclasses import replace
+
+import msgspec
+import numpy as np
+import pytest
+
+from benchmarks.reuse.bead_plates import plate
+from benchmarks.reuse.one_node import one_node
+from benchmarks.reuse.trials import Case, Trial
+from benchmarks.reuse.worst_spots import worst_spots
+from nearhit.engine.error_limits import CLOSING_ITERATIONS
+from tests.engine.team import on_team
+
+pytestmark = pytest.mark.usefixtures("one_blas_thread")
+
+
+@pytest.mark.parametrize("iterations", [20, 50])
+def test_an_early_end_keeps_faint_features_at_the_worst_spots(iterations):
+    case = replace(plate("small", 2045), iterations=iterations, contrast=0)
+    assert worst_spots(case, "ended").measured < 0.07
+
+
+def test_so_does_a_short_incremental_solve():
+    """With increments to its end, a feature changed by 24%."""
+    case = replace(plate("cube", 2), iterations=10, contrast=0)
+    assert worst_spots(case, "incremental").measured < 0.07
+
+
+def test_an_incremental_solve_that_is_ended_closes_with_exact_steps():
+    trial = Trial(Case("chip", 128, slices=32, iterations=8 + CLOSING_ITERATIONS))
+    problem = msgspec.structs.replace(trial.problem(auto=True), iterations=80)
+    with one_node(problem, trial.survey, trial.data_term) as engine:
+        tally = engine.run(lambda iteration: iteration == 8 and engine.set_length(0))
+        outcome = trial.judge(trial.output(engine.backend.volumes[0]), 0, 0)
+    assert 0 < tally.near_misses < 8 * trial.geometry.convolved_planes
+    assert outcome.local < 3e-6, "it is 6 millionths without them"
+
+
+@pytest.mark.parametrize(
+    ("way", "planned", "at", "asked", "made"),
+    [
+        ("streamed", 80, 50, 0, 50 + CLOSING_ITERATIONS),
+        ("offloaded", 80, 5, 0, 5 + CLOSING_ITERATIONS),
+        ("streamed", 20, 20, 30, 30),
+        ("shared", 20, 15, 0, 20),
+    ],
+)
+def test_a_team_ends_at_the_exact_volume(way, planned, at, asked, made):
+    def each(engine, iteration):
+        if iteration == at:
+            engine.set_length(asked)
+        if iteration == at + 3:  # as after a crash, whose next leader finds the same request
+            saved, engine.problem = engine.figures(), problem
+            engine.resume(iteration, saved)
+            engine.set_length(asked)
+
+    trial = Trial(Case("particles", 64, iterations=made))
+    problem = msgspec.structs.replace(trial.problem(), iterations=planned)
+    (volume,), tally = on_team(trial, way, each=each, iterations=planned)
+    exact = trial.solve_all([1.0])[0][0]
+    assert len(tally.change) == made
+    assert np.linalg.norm(volume - exact) < 0.002 * np.linalg.norm(exact)

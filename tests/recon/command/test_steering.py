@@ -1,0 +1,134 @@
+"""`jobs finish` and `jobs set` give the volume of a job that had that length from the start."""
+
+import os
+import re
+import signal
+import subprocess
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import contextmanager
+
+import msgspec
+import pytest
+
+import nearhit
+from nearhit import NearhitError
+from nearhit.cluster import cluster_folder
+from nearhit.cluster.handle import Cluster
+from nearhit.cluster.launch import local
+from nearhit.jobs.records import JobRecords, Progress
+from nearhit.scans.volumes.reading import open_volume
+from nearhit.state.ledger import list_jobs
+from tests.jobs.mixing import Spec
+from tests.recon.jobs import TILT, command, distance, read, start_recon, wait_for
+
+OPTIONS = {"lamino_angle": TILT, "slices": 16, "no_cache": True}
+
+
+@pytest.fixture
+def cluster(tmp_path, gate):
+    with local.private(tmp_path / "cluster", 3) as cluster:
+        cluster_folder.mark_standing(cluster.folder)
+        yield cluster
+
+
+def reached(cluster, iteration):
+    """The id of the only job, once it is held in the iteration after this one."""
+    [job] = wait_for(lambda: list_jobs(cluster.registry), "the job")
+    posted = JobRecords(cluster.registry, job).progress
+    wait_for(lambda: (p := posted.peek()) and p.iteration >= iteration, f"iteration {iteration}")
+    return job
+
+
+@contextmanager
+def held(gate, cluster, scan, out, iteration, **options):
+    """The job's id, and the future of its report."""
+    with ThreadPoolExecutor(1) as pool, gate.shut(iteration + 1):
+        options |= OPTIONS | {"out": out, "cluster": cluster.spec}
+        running = pool.submit(nearhit.reconstruct, scan, **options)
+        yield reached(cluster, iteration), running
+
+
+@pytest.fixture
+def impatient(monkeypatch):
+    """A job that the gate holds can't answer, so its request is left for it."""
+    monkeypatch.setattr("nearhit.jobs.client.steering._Steering._await_answer", lambda _, n: n)
+
+
+def assert_solved(scan, report, iterations):
+    (path,) = report.volumes
+    nearhit.reconstruct(scan, out=f"{path}.plain.h5", iterations=iterations, nodes=1, **OPTIONS)
+    assert distance(read(path), read(f"{path}.plain.h5")) < 1e-5
+    with open_volume(path) as volume:
+        assert volume.parameters["iterations"] == report.iterations == iterations
+    assert len(report.change) == iterations
+
+
+def kill_the_leader(cluster):
+    os.kill(cluster.members()[0].pids.agent, signal.SIGKILL)
+
+
+def test_a_job_that_is_made_longer_stays_so_through_a_crash(
+    scan, tmp_path, gate, cluster, impatient
+):
+    out = tmp_path / "v.h5"
+    with held(gate, cluster, scan, out, 9, iterations=10, save_every=4) as (job, running):
+        for bad in 0, 10_001, 12.5:
+            with pytest.raises(NearhitError, match="must be 1 to 10000"):
+                nearhit.set_job(cluster.spec, job, iterations=bad)
+        with pytest.raises(NearhitError, match="made 9 iterations already"):
+            nearhit.set_job(cluster.spec, job, iterations=5)
+        assert nearhit.set_job(cluster.spec, job, iterations=25, priority="low") == 25
+        assert nearhit.list_jobs(cluster.spec)[0].priority == "low"
+        kill_the_leader(cluster)
+    assert_solved(scan, running.result(), 25)
+    assert running.result().job == job and nearhit.list_jobs(cluster.spec)[0].iterations == 25
+    with pytest.raises(NearhitError, match="has finished"):
+        nearhit.finish_job(cluster.spec, job)
+    again = nearhit.reconstruct(
+        scan, out=out, iterations=10, cluster=cluster.spec, overwrite=True, **OPTIONS
+    )
+    assert (again.job, again.iterations) == (job, 10)
+
+
+def test_a_stopped_job_that_is_finished_ends_soon_after_its_command_returns(scan, tmp_path, gate):
+    out, work = tmp_path / "v.h5", tmp_path / "v.h5.work"
+    with gate.shut(7):
+        process = start_recon(scan, out, "--no-cache", "--nodes", 2)
+        wait_for(lambda: cluster_folder.holds_cluster(work), "the work folder")
+        job = reached(Cluster.open(work), 6)
+        process.terminate()
+        saved = int(re.search(r"iteration (\d+) saved", process.communicate()[0])[1])
+    said = subprocess.check_output(command("jobs", "finish", job), cwd=tmp_path, text=True)
+    assert said == f"job {job} ends after {saved} iterations\n"
+    report = nearhit.reconstruct(scan, out=out, **OPTIONS)
+    assert report.resumed_from == [saved]
+    assert_solved(scan, report, saved + 1)
+
+
+@pytest.mark.cached
+@pytest.mark.parametrize("cache", ["on", "off"])
+def test_the_command_says_where_a_running_job_ends(scan, tmp_path, cluster, cache):
+    def steer(progress):
+        if progress.iteration and not said:
+            for words in ("set", "--iterations", 9000), ("finish",):
+                line = command("jobs", words[0], cluster.spec, progress.id, *words[1:])
+                said.append(int(subprocess.check_output(line).split()[-2]))
+
+    said, options = [], {"lamino_angle": TILT, "slices": 16, "cluster": cluster.spec}
+    options |= {"iterations": 10_000, "cache": cache, "progress": steer}
+    report = nearhit.reconstruct(scan, out=tmp_path / "v.h5", **options)
+    assert said == [9000, report.iterations] and report.iterations == len(report.change) < 9000
+    assert not report.recoveries and report.plans_errors == (cache == "on")
+
+
+def test_a_job_that_is_writing_its_volume_says_that_it_is_too_late(tmp_path, monkeypatch):
+    monkeypatch.setattr("nearhit.jobs.client.steering.statuses", lambda _: {"j": "running"})
+    cluster = Cluster.open(tmp_path / "cluster", create=True)
+    job_records = JobRecords(cluster.registry, "j")
+    record = job_records.ledger.create(msgspec.json.encode(Spec(10)))
+    with pytest.raises(NearhitError, match="no iteration yet"):
+        nearhit.finish_job(cluster.spec, "j")
+    job_records.progress.post(Progress("j", 10, "writing", 10))
+    with pytest.raises(NearhitError, match="already writing its volume, after 10 iterations"):
+        nearhit.set_job(cluster.spec, "j", iterations=20)
+    assert job_records.length(record).peek() == nearhit.finish_job(cluster.spec, "j") == 10
