@@ -108,7 +108,7 @@ def test_a_solve_that_the_cache_would_push_onto_the_disk_is_exact(monkeypatch, t
         np.pad(np.full((40, 100, 100), 0.01), [(44,), (110,), (110,)])
     )
     for memory in "2G", "600M":
-        nearhit.solve(frames, g, 4, memory=memory, work_dir=tmp_path)
+        nearhit.solve(frames, g, 16, memory=memory, work_dir=tmp_path)
     assert [bool(tally.lookups) for tally in tallies] == [True, False]
 
 

@@ -93,7 +93,7 @@ def test_a_job_that_the_cache_would_push_onto_the_disk_is_solved_exactly(tmp_pat
     job = {"slices": 128, "iterations": 4, "nodes": 1, "memory": "600M"}
     assert says_so(solve(tmp_path, **job))
     assert solve(tmp_path, "asked.h5", cache="on", **job).lookups
-    assert solve(tmp_path, "roomy.h5", **job | {"memory": "2G"}).lookups
+    assert solve(tmp_path, "roomy.h5", **job | {"memory": "2G", "iterations": 16}).lookups
 
 
 @pytest.mark.parametrize("name", ["volume.h5", "volume.zarr", "volume.tiff"])
@@ -134,7 +134,7 @@ def test_an_incremental_job_resumes_on_other_nodes(tmp_path, gate):
 
 def test_a_short_job_takes_increments_too(tmp_path):
     write(tmp_path, 320)
-    run = solve(tmp_path, slices=32, iterations=8)
+    run = solve(tmp_path, slices=32, iterations=20)
     assert run.near_misses == run.lookups > 0 and not says_so(run)
 
 

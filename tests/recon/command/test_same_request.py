@@ -113,7 +113,7 @@ SAME_JOB = {
     "pixel_size": 2.0, "overwrite": True, "nodes": 3, "cluster": "c", "memory": 1 << 30,
     "cache_memory": 1 << 20, "save_every": 3, "work_dir": "work", "interface": "lo",
     "report": "run.json", "restart": True, "copies": 3, "device": "cuda", "cache": "on",
-    "dark_current": "none",
+    "dark_current": "none", "priority": "high",
 }  # fmt: skip
 
 
