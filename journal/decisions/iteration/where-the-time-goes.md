@@ -172,3 +172,7 @@ The job neither moved rows from them nor left them behind. We have not found out
 ## One machine
 
 0514f8d9 and 0.5.0 in turn, three runs each with default settings, on 32 AMD EPYC cores with AVX2 and chips of fresh seeds. A 1024²×256 chip took 37.7 to 39.3 s against 51.1 to 58.3, and one of 384²×64 took 4.9 to 5.6 s against 5.0 to 6.4.
+
+## The slab, thread by thread
+
+**The question:** a third of the cores' time is idle in the slab's iterations. How much of that is behind slower machines, how much in a node's own serial stretches, and what fills the first iterations and the end? One machine has neither unequal hosts nor their dear fresh memory.
