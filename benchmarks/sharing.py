@@ -31,14 +31,15 @@ def replay(slowness, rate=3e8, rest=0.3, growth=1.3, slices=512, cores=()):
     nodes = slowness.shape[1]
     g = make_geometry(np.linspace(0, 6, 1500), 20, 2048, 2048, slices, slices)
     first = partition = Partition.of(g, nodes, cores, growth)
-    freight = Freight(18 * slices * g.n, 64 << 20, np.full(nodes - 1, rate))
+    freight = Freight(18 * slices * g.n, 64 << 20)
     balance = Balance(first, growth, freight)
 
     def iterate(slow, partition):
         rows, planes = (c / c.mean() for c in (partition.row_counts, partition.plane_counts))
         work = PHASE_SECONDS * slow * rows, PHASE_SECONDS * slow * planes
         seconds = sum(map(max, work)) + rest * rows.max()
-        return seconds, Work(*work, partition.plane_counts, 2 * rest * rows)
+        transit = (2 * rest * rows).clip(1e-3)
+        return seconds, Work(*work, partition.plane_counts, transit, rate * transit)
 
     total, moves, due = 0.0, [], None
     for iteration, slow in enumerate(slowness, 1):
@@ -48,7 +49,7 @@ def replay(slowness, rate=3e8, rest=0.3, growth=1.3, slices=512, cores=()):
         if due is None and balance.is_due(left):
             due = iteration + _LAG
         if due == iteration:
-            if new := balance.decide(left, freight.rates):
+            if new := balance.decide(left):
                 shifts = np.abs(np.cumsum(new.row_counts - partition.row_counts))
                 moved = min(shifts.max(), new.row_counts.max()) * freight.row_bytes
                 moved += (

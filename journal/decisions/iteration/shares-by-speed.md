@@ -36,7 +36,7 @@ Rows move in memory, between two iterations of one epoch. No save, election or l
 
 1. Each node's seconds on its rows and on its planes ride on the iteration's sum. The leader keeps candidate shares, and scores each only on the *next* iteration, so noise can't argue for itself.
 2. Once the old shares have lost half of a move's price, and the iterations left would repay it 1.5 times, it says so in the next sum. The following step sends no planes ahead.
-3. The nodes time 8 MB between neighbours again, as they did after the first step. With those rates the leader takes the best of three moves, or none: rows go across the whole team, or only among 8 or 4 ranks.
+3. A link's rate is its bytes over its time in transit, in the last iterations. With those rates the leader takes the best of three moves, or none: rows go across the whole team, or only among 8 or 4 ranks.
 4. The solves stop. The saved arrays' rows and the kernels go to their new holders, one array at a time, and the entries begin afresh, as after a load.
 
 A node's rows are one range, so the shifts add up along the ranks: on 64 nodes a move across the whole team sends nearly every row. Hence the neighbourhoods.
@@ -82,6 +82,8 @@ The hardest one's contrast changed by 0.9 to 9.4% with moves, and by 1.4 to 7.1%
 - **On 16 real machines, the first rule's one move probably lost about 15 s of 389.** It came after iteration 9, for a node at 2.5 times the median's time, and took 10 s at about 200 MB/s.
   That node then recovered, and another was slow from iteration 47 on, but memory let no share grow by over 1.05. For want of memory, the seven iterations after the move were stacked.
   Five other moves were refused only after the solve had wound down for them. So the rule now knows the links' rates from the start, and its patience counts a move's bytes. That has not run on real machines.
+- The links' rates were then probed with 8 MB after the first step, and again only once a move seemed due. But the data term's save fills the links just then, so a low reading was never corrected.
+  In a replay of 64 nodes with two at 2.5 times the others' time, a reading of 50 MB/s allows no move, where 200 gives 0.74 of the time. We suspect that in the full job, which made none. The probes are gone.
 - The first model took all time outside the work to grow with the largest share. But much of it is the cores' handling of messages, which a slow node sheds too. It refused good moves until the kernel's time in transit told the two apart.
 - Kernels are laid out for one vector width, so moving them between unlike processors gave a wrong volume. Such teams now make them again.
 

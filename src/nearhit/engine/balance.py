@@ -31,6 +31,7 @@ _PATIENCE = 0.5
 """The share of a move's whole cost that the old shares must have lost."""
 _MARGIN = 1.5
 _RELIEF = 0.75
+_LEAST_TRANSIT = 1e-3  # seconds, since the kernel counts them in ticks
 
 
 class Work(NamedTuple):
@@ -44,6 +45,8 @@ class Work(NamedTuple):
     """How many those were."""
     transit: np.ndarray
     """The seconds for which its link carried messages."""
+    sent: np.ndarray
+    """The bytes that it sent."""
 
 
 class Freight(NamedTuple):
@@ -51,8 +54,6 @@ class Freight(NamedTuple):
 
     row_bytes: int
     plane_bytes: int
-    rates: np.ndarray
-    """Bytes a second between each rank and the next."""
 
 
 class _Counts(NamedTuple):
@@ -79,7 +80,9 @@ class Balance:
     """The leader's view of one epoch. No share may exceed `growth` times an even one."""
 
     def __init__(self, partition: Partition, growth: float, freight: Freight) -> None:
-        self._growth, self._freight, self._best_rates = growth, freight, freight.rates
+        self._growth, self._freight = growth, freight
+        self._rates = deque[np.ndarray](maxlen=_JUDGED)
+        """Of each node's link in the last iterations, in bytes a second."""
         self._history = deque[_Iteration](maxlen=_REMEMBERED)
         self._gains = deque[float](maxlen=_REMEMBERED)
         """The share of each iteration since the last move that the candidate would have saved."""
@@ -104,12 +107,11 @@ class Balance:
             self._gains.append(1 - now.seconds(self._candidate, held) / now.seconds(held, held))
         self._history.append(now)
         self._age += 1
-        lack = (self._best_rates - self._freight.rates) * 0.5 ** (1 / _HALF_LIFE)
-        self._freight = self._freight._replace(rates=self._best_rates - lack)  # links recover too
+        self._rates.append(work.sent.clip(1) / work.transit.clip(_LEAST_TRANSIT))
         self._draw_up()
 
     def is_due(self, left: int) -> bool:
-        """Whether a move would repay within the iterations `left`, at the links' last rates."""
+        """Whether a move would repay within the iterations `left`."""
         if len(self._gains) < _LEAST_JUDGED or self._gain < _LEAST_GAIN:
             return False
         return self._best_move(left) is not None
@@ -119,10 +121,8 @@ class Balance:
         best = self._best_move(left, is_patient=False)
         return bool(best and best.rows[rank] <= _RELIEF * self._held.rows[rank])
 
-    def decide(self, left: int, rates: np.ndarray) -> Partition | None:
-        """The shares from now on, if moving still repays at these `rates`. The caller must move."""
-        self._freight = self._freight._replace(rates=rates)
-        self._best_rates = np.maximum(self._best_rates, rates)
+    def decide(self, left: int) -> Partition | None:
+        """The shares from now on, if moving still repays. The caller must move."""
         if not (best := self._best_move(left)):
             return None
         self._adopt(self._partition.with_counts(*best))
@@ -188,9 +188,9 @@ class Balance:
         return gain * self._usual * min(left, max(_HORIZON, self._age))
 
     def _transfer_seconds(self, counts: _Counts) -> float:
-        freight = self._freight
+        freight, rates = self._freight, np.median(self._rates, 0)
+        between = np.minimum(rates[:-1], rates[1:])
         crossing = np.abs(np.cumsum(counts.rows - self._held.rows)[:-1])
-        rows = np.minimum(crossing, self._held.rows.max()) * freight.row_bytes / freight.rates
-        own_rates = np.maximum(np.r_[freight.rates, 0], np.r_[0, freight.rates])
-        planes = np.abs(counts.planes - self._held.planes) * freight.plane_bytes / own_rates
+        rows = np.minimum(crossing, self._held.rows.max()) * freight.row_bytes / between
+        planes = np.abs(counts.planes - self._held.planes) * freight.plane_bytes / rates
         return float(rows.max() + planes.max())

@@ -89,7 +89,7 @@ class Pace(epoch.Pace):
             return
         own, links = total[:-1].reshape(2, 4, -1)
         transit, lost = links.reshape(2, 2, -1).max(1)
-        work = Work(own[0], own[1], own[2], transit)
+        work = Work(own[0], own[1], own[2], transit, own[3])
         sharing, is_saving = self._sharing, self._saving.was_busy_within(0)
         if sharing and sharing.judge(bool(total[-1]), work, seconds, left, is_saving):
             self._forget()
@@ -97,7 +97,7 @@ class Pace(epoch.Pace):
             self._sent = self._mesh.bytes_sent
         elif not self._mesh.rank:
             self._judge_work(work, seconds, left)
-            self._judge_links(work, lost, own[3], seconds, left)
+            self._judge_links(work, lost, seconds, left)
 
     def _forget(self) -> None:
         self._stragglers, self._unexcused = Stragglers(self._left_out), Stragglers(self._left_out)
@@ -119,9 +119,7 @@ class Pace(epoch.Pace):
         reason = f"{_left_behind(name, others)} work delayed each iteration by {found.delay:.1f} s"
         self._saving.regroup(name, reason, np.inf, found.usual, tuple(others))
 
-    def _judge_links(
-        self, work: Work, lost: np.ndarray, sent: np.ndarray, seconds: float, left: int
-    ) -> None:
+    def _judge_links(self, work: Work, lost: np.ndarray, seconds: float, left: int) -> None:
         working = work.stepping.max() + work.convolving.max()
         if not (found := self._slow_links.judge(seconds, working, work.transit, lost, left)):
             self.notice = ""
@@ -138,7 +136,7 @@ class Pace(epoch.Pace):
             loss = f"lost {found.lost:.0%} of its bytes, and " * bool(found.lost)
             delay = f"delayed each iteration by {found.delay:.2g} s"
             reason = f"{_left_behind(name, others)} link {loss}{delay}"
-            rate = max(sent[found.ranks[0]], 1) / seconds
+            rate = max(work.sent[found.ranks[0]], 1) / seconds
             self._saving.regroup(name, reason, rate, found.usual, tuple(others))
 
     def _consider_quiet(self, leader_is_late: bool, is_saving: bool) -> None:

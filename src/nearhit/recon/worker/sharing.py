@@ -18,11 +18,8 @@ from nearhit.recon.worker.previews import Previews
 from nearhit.state.arrays import Saves
 from nearhit.state.saves.saver import Saver
 from nearhit.team.mesh import Mesh
-from nearhit.team.moving import link_rates
 
 log = logging.getLogger(__name__)
-
-_MOST_PROBE_BYTES = 8 << 20
 
 _Counts = tuple[list[int], list[int]]
 """Each rank's rows and planes."""
@@ -47,8 +44,8 @@ class Sharing:
     ) -> None:
         self._mesh, self._engine, self._backend = mesh, engine, backend
         self._room, self._saver, self._previews = room, saver, previews
-        self._must_begin = room.growth > 1 and backend.steps_on_host
-        self._balance: Balance | None = None
+        can_move = room.growth > 1 and backend.steps_on_host and not mesh.rank
+        self._balance = self._new_balance() if can_move else None
         self.is_wanted = self._is_agreed = False
 
     def judge(
@@ -58,8 +55,6 @@ class Sharing:
 
         True after a move.
         """
-        if self._must_begin:
-            self._begin()
         self._is_agreed |= was_wanted
         if self._balance:
             self._balance.note(seconds, work)
@@ -77,19 +72,13 @@ class Sharing:
         """Leader: whether a move may spare the team from leaving this node behind."""
         return bool(self._balance and self._balance.would_relieve(rank, left))
 
-    def _begin(self) -> None:
-        """Collective. After the first step, which has sent no planes."""
-        backend, rates, self._must_begin = self._backend, self._link_rates(), False
+    def _new_balance(self) -> Balance:
+        backend = self._backend
         parts = backend.local.arrays.saved(Saves.ONCE, Saves.ALWAYS)
         row = sum(part.values[0].nbytes for part in parts)
         kernels = backend.declared.kernels(backend.planes.operator)
-        freight = Freight(row, kernels.most_bytes(kernels.shape[0]), rates)
-        if not self._mesh.rank:
-            self._balance = Balance(backend.local.partition, self._room.growth, freight)
-
-    def _link_rates(self) -> np.ndarray:
-        volume = self._backend.declared.data_term.most_bytes(self._mesh.size)
-        return link_rates(self._mesh, min(volume, _MOST_PROBE_BYTES))
+        freight = Freight(row, kernels.most_bytes(kernels.shape[0]))
+        return Balance(backend.local.partition, self._room.growth, freight)
 
     @property
     def _takes_the_staging(self) -> bool:
@@ -98,11 +87,9 @@ class Sharing:
         return largest.snapshot < self._backend.store.budget.snapshot
 
     def _decide(self, left: int, is_saving: bool) -> _Counts | None:
-        """Collective, for the links' rates."""
-        rates = self._link_rates()
         if not self._balance or (is_saving and self._takes_the_staging):
             return None
-        if not (new := self._balance.decide(left, rates)):
+        if not (new := self._balance.decide(left)):
             return None
         counts = new.row_counts.tolist(), new.plane_counts.tolist()
         log.info("after iteration %d, rows %s and planes %s", self._engine.iteration, *counts)
