@@ -21,7 +21,7 @@ PATTERNS = {
         recon/upgrade/test_migration recon/recovery/test_stop_signal recon/room/test_memory
         recon/room/test_planned_room recon/recovery/test_interruptions
         recon/recovery/test_lost_records recon/room/test_queue recon/recovery/test_outside_waits
-        recon/volumes/test_wide_densities recon/volumes/test_geometry
+        recon/volumes/test_wide_densities recon/volumes/test_geometry mosaic/test_jobs
     """,
     "cached": """
         engine/test_* cuda/test_* faults/test_* promises/test_* recon/room/test_*

@@ -20,6 +20,7 @@ _HOMES = {
     "reconstruct": "nearhit.recon.api",
     "reconstruct_batch": "nearhit.recon.batch.api",
     "set_job": "nearhit.jobs.client.steering",
+    "reconstruct_mosaic": "nearhit.mosaic.api",
     "solve": "nearhit.arrays.solving",
 }
 

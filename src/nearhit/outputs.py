@@ -33,6 +33,7 @@ _HEAD_BYTES = 1 << 14
 Kind = Literal[
     "report", "report page", "picture", "trial record", "trial slice", "parameter file",
     "h5 volume", "volume description", "simulated scan", "true volume", "list of shifts",
+    "mosaic's report",
 ]  # fmt: skip
 
 
@@ -171,6 +172,7 @@ def _hdf5(opened: BinaryIO) -> Kind | None:
 
 _TESTS: dict[Kind, Callable[[BinaryIO], bool]] = {
     "report": lambda file: _json(file).keys() >= {"job", "volumes", "hits_local", "phases"},
+    "mosaic's report": lambda file: _json(file).keys() >= {"job", "tiles", "overlaps"},
     "report page": _starts(b"<!doctype html>\n", b"default-src 'none'", b">Reconstruction of "),
     "picture": _starts(b"\x89PNG", b"Software\0nearhit"),
     "trial record": lambda file: _json(file).keys() >= {"option", "suggestion", "trials"},

@@ -19,7 +19,7 @@ _OVERWRITE = "Replace volumes that were made with other options, or from a scan 
 _RESTART = "Delete the saved state of unfinished scans. With --overwrite, solve every scan again."
 
 
-def _with_options_of_recon(command: Command) -> Command:
+def with_options_of_recon(command: Command) -> Command:
     """Those that the command doesn't have itself. It gets none that is at its default."""
     left_out = {"source", *ONE_SCAN_OPTIONS, *inspect.signature(command).parameters}
     of_recon = inspect.signature(inspect.unwrap(recon)).parameters.values()
@@ -34,7 +34,7 @@ def _with_options_of_recon(command: Command) -> Command:
 
 
 @with_config()
-@_with_options_of_recon
+@with_options_of_recon
 def batch(
     scans: Annotated[list[str], typer.Argument(metavar="SCAN", help=_SCANS)],
     out_dir: Annotated[

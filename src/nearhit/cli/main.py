@@ -14,6 +14,7 @@ from nearhit.cli.compare import compare
 from nearhit.cli.demo import demo
 from nearhit.cli.info import info
 from nearhit.cli.lossy import explained, lossy
+from nearhit.cli.mosaic import mosaic
 from nearhit.cli.node import node
 from nearhit.cli.options.config import ScanCommand
 from nearhit.cli.plan import plan
@@ -47,6 +48,7 @@ def _root(
 app.command()(demo)
 app.command(cls=ScanCommand)(recon)
 app.command(cls=ScanCommand)(batch)
+app.command(cls=ScanCommand)(mosaic)
 app.add_typer(jobs.app, name="jobs")
 app.command()(simulate)
 app.command(cls=ScanCommand)(info)

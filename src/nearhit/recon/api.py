@@ -71,7 +71,12 @@ def reconstruct(
         raise NearhitError(f"progress must be a function, not {type(progress).__name__}")
     options |= {"angles": angles, "flats": flats, "darks": darks}
     options = with_config(
-        config, options, parameter_files.BATCH_KINDS, path=scan, lamino_angle=lamino_angle, out=out
+        config,
+        options,
+        parameter_files.OF_MANY_SCANS,
+        path=scan,
+        lamino_angle=lamino_angle,
+        out=out,
     )
     scan = options["path"]
     arrays = {name: options.pop(name) for name in _ARRAYS}

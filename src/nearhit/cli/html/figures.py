@@ -8,8 +8,10 @@ from matplotlib.axes import Axes
 from matplotlib.colors import ListedColormap
 from matplotlib.figure import Figure
 from matplotlib.image import imsave
+from matplotlib.patches import Circle
 from matplotlib.ticker import MaxNLocator, NullFormatter, StrMethodFormatter
 
+from nearhit.mosaic.report import MosaicReport
 from nearhit.outputs import PICTURE_MARK
 from nearhit.recon.job.preview import Preview
 from nearhit.recon.job.run_report import RunReport
@@ -54,6 +56,27 @@ def by_depth(profiles: dict[str, np.ndarray], label: str) -> bytes:
     if len(profiles) > 1:
         for text in axes.legend(frameon=False).get_texts():
             text.set_parse_math(False)
+    return _png(axes)
+
+
+def tile_places(mosaic: MosaicReport) -> bytes:
+    """Each tile's circle, with an arrow from where the motors put it."""
+    axes = _axes("x", "y", (6.4, 6.4))
+    centres = {t.name: (np.add(t.corner, np.divide(t.shape, 2)))[:0:-1] for t in mosaic.tiles}
+    for overlap in mosaic.overlaps:
+        color = _RED if overlap.misfit is None else _GREEN
+        axes.plot(*np.transpose([centres[name] for name in overlap.tiles]), lw=1, color=color)
+    longest = max(1.0, *(np.hypot(*tile.correction[1:]) for tile in mosaic.tiles))
+    factor = max(round(mosaic.tiles[0].shape[2] / (4 * longest)), 1)
+    for tile in mosaic.tiles:
+        centre = tuple(centres[tile.name])
+        axes.add_patch(Circle(centre, tile.shape[2] / 2, color=_BLUE, alpha=0.15, lw=0))
+        tail = tuple(centre - factor * np.array(tile.correction[:0:-1]))
+        axes.annotate("", centre, tail, arrowprops={"arrowstyle": "->", "lw": 1.5})
+        if len(centres) < _FEW:
+            axes.text(centre[0], centre[1], f" {tile.name}", va="top", size=8, parse_math=False)
+    axes.set(xlim=(0, mosaic.shape[2]), ylim=(mosaic.shape[1], 0), aspect=1)
+    axes.set_title(f"Arrows are {factor} times as long as the corrections", fontsize=10)
     return _png(axes)
 
 
@@ -131,8 +154,8 @@ def _chart(run: RunReport, label: str) -> Axes:
     return axes
 
 
-def _axes(across: str, up: str) -> Axes:
-    axes = Figure(figsize=(5.6, 3.2), dpi=160, layout="constrained").subplots()
+def _axes(across: str, up: str, size: tuple[float, float] = (5.6, 3.2)) -> Axes:
+    axes = Figure(figsize=size, dpi=160, layout="constrained").subplots()
     axes.set(xlabel=across, ylabel=up, axisbelow=True)
     axes.xaxis.set_major_locator(MaxNLocator(integer=True, steps=[1, 2, 5, 10]))
     axes.spines[["top", "right"]].set_visible(False)

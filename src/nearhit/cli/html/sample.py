@@ -1,10 +1,13 @@
 """What a run's page shows of its volumes: slices, a detail and the depth profile."""
 
+from contextlib import ExitStack
+from pathlib import Path
 from typing import NamedTuple
 
 import numpy as np
 
-from nearhit.scans.volumes.reading import Volume
+from nearhit.errors import NearhitError
+from nearhit.scans.volumes.reading import Volume, open_volume
 
 CUTS = 5
 _MOST_PIXELS, _DETAIL = 1024, 256
@@ -53,3 +56,23 @@ def look_at(volume: Volume, heights: list[int] | None = None) -> Sample:
         middle.mean(axis=(1, 2)),
         np.sqrt(np.mean(steps**2, axis=(1, 2))),
     )
+
+
+def _open_own(path: Path, job: str) -> Volume:
+    with ExitStack() as unless_sound:
+        volume = unless_sound.enter_context(open_volume(path))
+        if volume.parameters.get("job") != job:
+            raise NearhitError(f"{path} now holds the volume of another run")
+        volume.check_slices()
+        unless_sound.pop_all()
+    return volume
+
+
+def find_own(path: Path, folder: Path, job: str) -> Volume:
+    """The volume may have been moved, along with the report, to `folder`."""
+    try:
+        return _open_own(path, job)
+    except NearhitError:
+        if not (moved := folder / path.name).exists():
+            raise
+        return _open_own(moved, job)

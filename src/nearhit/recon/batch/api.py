@@ -41,8 +41,9 @@ def reconstruct_batch(
     """
     if progress is not None and not callable(progress):
         raise NearhitError(f"progress must be a function, not {type(progress).__name__}")
+    unused = *_OF_ONE_SCAN, *parameter_files.MOSAIC_KINDS
     given = with_config(
-        config, options, _OF_ONE_SCAN, scans=scans, lamino_angle=lamino_angle, out_dir=out_dir
+        config, options, unused, scans=scans, lamino_angle=lamino_angle, out_dir=out_dir
     )
     batch = Batch(**given, write_config=write_config)
     batch.run(progress or (lambda scan, _: None), lambda _: None)

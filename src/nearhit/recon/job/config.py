@@ -28,7 +28,11 @@ if TYPE_CHECKING:
     from nearhit.jobs.records import Progress
 
 BATCH_KINDS = {"scans": list[str], "out_dir": str, "at_once": int}
-_PATHS = (*FILE_FIELDS, *PATH_OPTIONS, "scans", "out_dir")
+MOSAIC_KINDS: dict[str, Any] = {"trust_motors": bool} | dict.fromkeys(
+    ("positions", "position_paths", "position_unit", "motor_axes", "tile_dir"), str
+)
+OF_MANY_SCANS = BATCH_KINDS | MOSAIC_KINDS
+_PATHS = (*FILE_FIELDS, *PATH_OPTIONS, "scans", "out_dir", "positions", "tile_dir")
 _NEVER_WRITTEN = ("corrections", "overwrite", "restart")
 """A file that is used again must not delete a volume or a save unasked."""
 _MOST_CHARACTERS = 1 << 20
@@ -141,7 +145,7 @@ def _kinds() -> dict[str, Any]:
     kinds |= dict.fromkeys(TRIAL_OPTIONS, float) | dict.fromkeys(SIZE_OPTIONS, str | int)
     kinds["reconstruction_type"] |= TrialType
     kinds["skip_proj"] = str | int | tuple[int, ...]
-    return kinds | {"tv_weight": float | tuple[float, ...]} | BATCH_KINDS
+    return kinds | {"tv_weight": float | tuple[float, ...]} | OF_MANY_SCANS
 
 
 def _each_path(name: str, value: Any, change: Callable[[str, str], str]) -> Any:

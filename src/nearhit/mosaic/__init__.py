@@ -1,0 +1,1 @@
+"""Joining the volumes of overlapping scans of one flat sample."""

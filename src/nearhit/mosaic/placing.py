@@ -1,0 +1,155 @@
+"""Finding each tile's place, from the motors and from what the overlaps show."""
+
+from collections.abc import Callable, Sequence
+from concurrent.futures import Executor
+from itertools import combinations, permutations
+from typing import NamedTuple
+
+import numpy as np
+from scipy.sparse.csgraph import connected_components
+
+from nearhit.errors import NearhitError
+from nearhit.mosaic.matching import Match, least_overlap, match, reach
+from nearhit.mosaic.tiles import Tile
+from nearhit.parallel import parallel_map
+
+Pair = tuple[int, int]
+
+_DIRECTIONS = {"x": (0, 0, 1), "-x": (0, 0, -1), "-y": (0, -1, 0), "y": (0, 1, 0)}
+MOTOR_AXES = {
+    f"{one},{other}": np.array([_DIRECTIONS[one], _DIRECTIONS[other]])
+    for one, other in permutations(_DIRECTIONS, 2)
+    if one[-1] != other[-1]
+}
+"""For each way in which two motors can lie, where each moves the view, in z, y and x."""
+_PAIRS_FOR_AXES = 6
+_CLEARLY_WORSE, _CLEARLY_FURTHER = 0.75, 2.0
+_LEAST_MISFIT, _MISFIT_BY_WIDTH = 1.0, 1 / 512
+"""A pair that is further than both from the other pairs' verdict, in pixels, contradicts them."""
+
+
+class Placement(NamedTuple):
+    axes: str
+    by_motors: np.ndarray
+    """`[tile, 3]`: where the motors put each tile's first voxel."""
+    corners: np.ndarray
+    """Where it is."""
+    matches: dict[Pair, Match]
+    """Those that were set aside have `agrees` False."""
+
+
+def overlapping(names: Sequence[str], motors: np.ndarray, widths: np.ndarray) -> list[Pair]:
+    """The pairs that can be matched. Raises unless they join all the tiles."""
+    pairs = [
+        (a, b)
+        for a, b in combinations(range(len(names)), 2)
+        if np.hypot(*motors[a] - motors[b]) <= widths[[a, b]].mean() - least_overlap(widths[a])
+    ]
+    if apart := _apart(names, pairs):
+        raise NearhitError(
+            f"by the motors, which span {np.ptp(motors, 0).max():.0f} pixels, the round views of "
+            f"{apart} don't overlap the other tiles' by a sixteenth of their width. Check the "
+            "positions and --position-unit, or leave those tiles out"
+        )
+    return pairs
+
+
+def place(
+    tiles: Sequence[Tile], motors: np.ndarray, axes: str | None, trust_motors: bool, pool: Executor
+) -> Placement:
+    """`motors` are in the tiles' pixels. Without `axes`, the overlaps show how they lie."""
+    names, widths = [tile.name for tile in tiles], np.array([2 * tile.radius for tile in tiles])
+    pairs, known = overlapping(names, motors, widths), dict[tuple[int, ...], Match]()
+    heights = [(tile.volume.parameters.get("z_offset", 0), 0, 0) for tile in tiles]
+    own = heights - np.array([tile.shape // 2 for tile in tiles])
+
+    def matched(axes: str, pairs: list[Pair]) -> list[Match]:
+        corners = own + motors @ MOTOR_AXES[axes]
+        keys = [(a, b, *np.rint(corners[b] - corners[a]).astype(int).tolist()) for a, b in pairs]
+        new = [key for key in keys if key not in known]
+        found = parallel_map(lambda k: match(tiles[k[0]], tiles[k[1]], np.array(k[2:])), new, pool)
+        known.update(zip(new, found, strict=True))
+        return [known[key] for key in keys]
+
+    axes = axes or _found_axes(motors, pairs, matched, reach(widths[0]))
+    by_motors = own + motors @ MOTOR_AXES[axes]
+    matches = dict(zip(pairs, matched(axes, pairs), strict=True))
+    corners = _fitted(names, by_motors, matches, max(_LEAST_MISFIT, _MISFIT_BY_WIDTH * widths[0]))
+    if not trust_motors and (apart := _apart(names, [p for p in pairs if matches[p].agrees])):
+        raise NearhitError(
+            f"the overlaps of {apart} don't agree with the other tiles, within "
+            f"{reach(widths[0])} pixels of where the motors put them. Check their positions, and "
+            "that they are of this sample and tilt. If the overlaps are plain, pass --trust-motors"
+        )
+    return Placement(axes, by_motors, corners, matches)
+
+
+def _found_axes(
+    motors: np.ndarray,
+    pairs: list[Pair],
+    matched: Callable[[str, list[Pair]], list[Match]],
+    reach: int,
+) -> str:
+    """Each way is tried on the central pairs. The best must win wherever another differs."""
+    middle = motors.mean(0)
+    pairs = sorted(pairs, key=lambda pair: np.hypot(*motors[[*pair]].mean(0) - middle))
+    steps = np.array([motors[b] - motors[a] for a, b in pairs])
+    longest = np.abs(steps).argmax(0).tolist()  # so that each motor is tried
+    chosen = sorted({*range(min(_PAIRS_FOR_AXES, len(pairs))), *longest})
+    found = {axes: matched(axes, [pairs[n] for n in chosen]) for axes in MOTOR_AXES}
+    scores = {axes: np.array([m.correlation * m.agrees for m in found[axes]]) for axes in found}
+    best = max(scores, key=lambda axes: scores[axes].sum())
+    if not scores[best].any():
+        raise NearhitError(
+            f"no overlaps agree within {reach} pixels of where the motors put them, however those "
+            "lie. Check the positions and --position-unit, and that the tiles are of one sample. "
+            "If the overlaps are plain, pass --motor-axes and --trust-motors"
+        )
+    for rival, directions in MOTOR_AXES.items():
+        differs = np.abs(steps[chosen] @ (directions - MOTOR_AXES[best])).max(1) > reach
+        if differs.any() and not _is_clearly_better(
+            *(scores[a][differs].mean() for a in (best, rival))
+        ):
+            raise NearhitError(
+                f"the overlaps fit --motor-axes={best} hardly better than --motor-axes={rival}; "
+                "pass the way in which the motors move the view"
+            )
+    return best
+
+
+def _is_clearly_better(best: float, rival: float) -> bool:
+    """Of two correlations. Noise lowers both, and a regular structure raises the rival."""
+    return rival < _CLEARLY_WORSE * best or 1 - rival > _CLEARLY_FURTHER * (1 - best) + 0.02
+
+
+def _fitted(
+    names: Sequence[str], by_motors: np.ndarray, matches: dict[Pair, Match], most_misfit: float
+) -> np.ndarray:
+    """The least corrections that fit the pairs best. A pair that others outvote is set aside."""
+    while pairs := [pair for pair, found in matches.items() if found.agrees]:
+        first, second = np.eye(len(names))[np.transpose(pairs)]
+        differences = second - first
+        wanted = [matches[pair].offset for pair in pairs] - differences @ by_motors
+        corrections = np.linalg.lstsq(differences, wanted)[0]
+        misfits = np.linalg.norm(differences @ corrections - wanted, axis=1)
+        if misfits.max() <= most_misfit:
+            return np.asarray(by_motors + corrections)
+        # Pairs in one chain of a loop share their misfit, so nothing tells which is wrong.
+        worst = [pairs[n] for n in np.flatnonzero(misfits > 0.95 * misfits.max())]
+        if len(worst) > 1:
+            tiles = ", ".join(names[tile] for tile in np.unique(worst))
+            raise NearhitError(
+                f"the overlaps of {tiles} contradict one another by {misfits.max():.1f} pixels. "
+                "Check that they share one tilt and pixel size, and that the sample stayed still"
+            )
+        matches[worst[0]] = matches[worst[0]]._replace(agrees=False)
+    return by_motors
+
+
+def _apart(names: Sequence[str], pairs: list[Pair]) -> str:
+    """The tiles that these pairs don't join to the largest group."""
+    joined = np.zeros((len(names), len(names)), bool)
+    for pair in pairs:
+        joined[pair] = True
+    groups = connected_components(joined, directed=False)[1]
+    return ", ".join(np.array(names)[groups != np.bincount(groups).argmax()])

@@ -1,0 +1,84 @@
+"""Mosaics from their scans, through the command and through Python."""
+
+import shutil
+import subprocess
+
+import h5py
+import pytest
+
+import nearhit
+from benchmarks.mosaic import placing_error, volume_error, write_tiles
+from nearhit import NearhitError
+from tests.recon.jobs import command
+
+OPTIONS = {"lamino_angle": 20, "slices": 12, "iterations": 30, "nodes": 1}
+
+
+@pytest.fixture(scope="module")
+def tiles(tmp_path_factory):
+    return write_tiles(tmp_path_factory.mktemp("tiles"), 96, (1, 3), slices=12)
+
+
+def run(*words):
+    return subprocess.run(command(*words), capture_output=True, text=True)
+
+
+def test_a_mosaic_keeps_its_finished_tiles_and_ends_with_the_sample(tiles, tmp_path):
+    paths, places, shapes = tiles
+    paths = [shutil.copy(path, tmp_path) for path in paths]
+    out, config = tmp_path / "slab.zarr", tmp_path / "run.toml"
+    with h5py.File(paths[2], "r+") as file:
+        file["exchange/theta"][:] = 3 * file["exchange/theta"][:] % 77
+    with pytest.raises(
+        NearhitError, match=r"(?s)tiles are kept.*tile_0_2|tile_0_2.*tiles are kept"
+    ):
+        nearhit.reconstruct_mosaic(paths, out=out, **OPTIONS)
+    assert not out.exists()
+
+    shutil.copy(tiles[0][2], paths[2])
+    solved, options = set(), OPTIONS | {"dtype": "uint16", "write_config": config}
+    report = nearhit.reconstruct_mosaic(
+        paths, out=out, progress=lambda scan, _: solved.add(scan), overwrite=True, **options
+    )
+    assert solved == {paths[2]} and report.motor_axes[:2] == "x,"
+    assert placing_error(report, places) < 0.3 and volume_error(report, places, shapes) < 0.35
+
+    written = (out / ".zattrs").stat().st_mtime_ns
+    again = run("mosaic", "--config", config, "--report", tmp_path / "run.json")
+    assert again.returncode == 0 and again.stderr.count("skipped") == 3, again.stderr
+    assert (out / ".zattrs").stat().st_mtime_ns == written
+    assert "already exists" in run("mosaic", "--config", config, "--dtype", "float16").stderr
+    assert run("report", tmp_path / "run.json").returncode == 0
+    page = (tmp_path / "run.html").read_text()
+    assert "tile_0_1 with tile_0_2" in page and page.count("<img") >= 4
+
+
+@pytest.mark.parametrize(
+    ("options", "cause"),
+    [
+        (
+            {"positions": {"tile_0_0": (0, 0), "tile_0_1": (64, 0), "tile_0_2": (0, 900)}},
+            "0_2 don't",
+        ),
+        ({"position_unit": "mm"}, "--pixel-size"),
+        ({"motor_axes": "x,x"}, "--motor-axes takes"),
+        ({"tv_weight": [1, 2]}, "one TV weight"),
+        ({"out_dir": "elsewhere"}, "no option `out_dir`"),
+    ],
+)
+def test_a_mistake_is_refused_before_any_tile_is_solved(tiles, tmp_path, options, cause):
+    with pytest.raises(NearhitError, match=cause):
+        nearhit.reconstruct_mosaic(tiles[0], out=tmp_path / "slab.h5", **OPTIONS | options)
+    assert not [*tmp_path.rglob("*.h5")]
+
+
+def test_a_mosaic_never_replaces_a_scan_and_needs_one_pixel_size(tiles, tmp_path):
+    paths = [shutil.copy(path, tmp_path) for path in tiles[0]]
+    with pytest.raises(NearhitError, match="never replaced"):
+        nearhit.reconstruct_mosaic(paths, out=paths[0], overwrite=True, **OPTIONS)
+    for path, size in zip(paths, (1.0, 1.0, 2.0), strict=True):
+        with h5py.File(path, "r+") as file:
+            file[place := "measurement/instrument/detector/actual_pixel_size_x"] = size
+            file[place].attrs["units"] = "um"
+    with pytest.raises(NearhitError, match="tile_0_2 has 2 µm"):
+        nearhit.reconstruct_mosaic(paths, out=tmp_path / "slab.h5", **OPTIONS)
