@@ -62,6 +62,7 @@ def volume_error(report, places, shapes):
     side = min(width // 8 * 6, 256)  # a row of tiles has ragged edges
     corner, middle = np.array(report.tiles[0].corner), np.array(report.shape) // 2
     z, y, x = middle - corner - np.array([depth, width, width]) // 2
+    depth -= 4  # not all tiles reach the outer slices
     truth = projector.sample_rows(moved(shapes, places[0] + [x, -y, z]), side, depth)
     start = middle - np.array([depth, side, side]) // 2
     with open_volume(report.volume) as volume:

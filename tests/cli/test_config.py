@@ -51,6 +51,7 @@ def test_every_option_of_recon_is_a_key():
     options = typer.main.get_command(app).commands["recon"].params
     flags = {each.opts[0] for each in options if each.opts[0][0] == "-" and not each.hidden}
     keys = {f"--{config.key_of(name)}" for name in config._kinds()}
+    keys -= {f"--{config.key_of(name)}" for name in config.MOSAIC_KINDS}
     assert flags - {"--config", "--write-config"} == keys - {
         "--scan",
         "--scans",

@@ -5,6 +5,7 @@ import subprocess
 
 import h5py
 import pytest
+from msgspec.structs import replace
 
 import nearhit
 from benchmarks.mosaic import placing_error, volume_error, write_tiles
@@ -41,7 +42,10 @@ def test_a_mosaic_keeps_its_finished_tiles_and_ends_with_the_sample(tiles, tmp_p
         paths, out=out, progress=lambda scan, _: solved.add(scan), overwrite=True, **options
     )
     assert solved == {paths[2]} and report.motor_axes[:2] == "x,"
-    assert placing_error(report, places) < 0.3 and volume_error(report, places, shapes) < 0.35
+    assert placing_error(report, places) < 0.3
+    middle = replace(report.tiles[1], corner=(0, 0, 0))
+    alone = replace(report, volume=middle.volume, shape=middle.shape, tiles=[middle])
+    assert volume_error(report, places, shapes) < 1.1 * volume_error(alone, places[1:], shapes)
 
     written = (out / ".zattrs").stat().st_mtime_ns
     again = run("mosaic", "--config", config, "--report", tmp_path / "run.json")

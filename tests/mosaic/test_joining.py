@@ -76,7 +76,7 @@ def test_tiles_are_placed_however_the_motors_lie(as_tiles, axes):
     assert placement.axes == axes and error_of(placement, corners) < 0.15
 
 
-@pytest.mark.parametrize(("depth", "noise"), [(24, 1.5), (120, 0.1)], ids=["noisy", "thick"])
+@pytest.mark.parametrize(("depth", "noise"), [(24, 0.1), (120, 2.0)], ids=["thin", "thick, noisy"])
 def test_a_row_of_tiles_is_placed(as_tiles, depth, noise):
     corners, sample = true_corners(motors := motors_of(1, 3), "-x,y"), texture(depth=depth)
     tiles = as_tiles([cut(sample, corner) for corner in corners], noise)

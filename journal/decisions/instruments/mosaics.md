@@ -27,14 +27,11 @@ On the prototype's scans, which share no code with nearhit, the tiles were place
 
 A correlation of 0.6 always counts. A lower one counts if it stands out from those at other shifts. Of 380 pairs of unrelated textures, with overlaps of 26 pixels:
 
-| Times the spread | False matches | A true match of two 96-pixel tiles in noise of 1.5 times the contrast |
-|---|---|---|
-| 4 | 9 | |
-| 5 | 1 | |
-| **6** | 0 | Found |
-| 7 | | Refused |
+| Times the spread | 4 | 5 | **6** |
+|---|---|---|---|
+| False matches | 9 | 1 | 0 |
 
-We first took 8. But in a small overlap the spread is mostly the structure's own, so less noise doesn't raise the ratio.
+In a small overlap the spread is mostly the structure's own. So true tiles of 96²×24 in noise of 1.5 times their contrast were refused too. Larger overlaps stand out more.
 
 ## What failed
 
