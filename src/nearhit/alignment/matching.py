@@ -224,7 +224,9 @@ class Model:
         shadows = unpad(g, Operator(g, self._pool).project(self._volume))
         views = Views(frames, g, self._pool)
         for _ in range(2 * _STEPS):
-            shifts = shifts + views.corrections(shifts, shadows)
+            shifts = shifts + (step := views.corrections(shifts, shadows))
+            if np.abs(step).max() < RESOLUTION / 10:
+                break
         return shifts
 
 

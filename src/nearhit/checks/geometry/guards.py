@@ -14,7 +14,7 @@ import numpy as np
 from nearhit.checks.geometry.layers import LANES, Layers
 from nearhit.checks.geometry.refit import whitening_filters
 from nearhit.checks.geometry.sampling import around_the_arc, binned_by, usual_step
-from nearhit.parallel import parallel_map
+from nearhit.parallel import parallel_map, threads_of
 from nearhit.stages.roll import upright
 
 _GUARD_LAYERS = 5
@@ -83,14 +83,14 @@ def overhang(
     lit = (len(depths) + margin) / abs(math.sin(tilt))
     reach = int(max(min(math.hypot(radius, lit), widest, 2 * columns), radius + 1))
     solved = range(depths[0] - top, depths[-1] + 1 - top)
-    layers = Layers((columns, bottom - top), solved, reach, math.sin(tilt), column - left)
+    layers = Layers((columns, bottom - top), solved, reach, math.sin(tilt), column - left, pool)
     filters = whitening_filters(window)
     middle = slice(reach - int(radius), reach + int(radius) + 1)
 
     def solve(half: slice) -> np.ndarray:
         return _solve(layers, window[half], angles[chosen[half]], filters, middle)[: len(depths)]
 
-    halves = parallel_map(solve, [np.s_[::2], np.s_[1::2]], pool)
+    halves = parallel_map(solve, [np.s_[::2], np.s_[1::2]], min(threads_of(pool), 2))
     sparseness = max(_GHOSTLY_VIEWS / count, 1)
     return _share_beyond(*_energy(*halves), (low - depths, depths - high), sparseness, must_fade)
 

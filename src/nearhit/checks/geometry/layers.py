@@ -5,10 +5,12 @@ a view is the sum of the layers' shadows, each a row below the last.
 """
 
 import math
+from concurrent.futures import Executor
 
 import numpy as np
 
 from nearhit.checks.geometry import _layers
+from nearhit.parallel import parallel_map, split, threads_of
 
 LANES = 16  # layers in a vector
 _VECTOR = 4 * LANES  # bytes
@@ -21,10 +23,11 @@ class Layers:
     """
 
     def __init__(
-        self, shape: tuple[int, int], layers: range, reach: int, sin: float, axis: float
-    ) -> None:
+        self, shape: tuple[int, int], layers: range, reach: int, sin: float, axis: float,
+        pool: Executor | None = None,
+    ) -> None:  # fmt: skip
         (width, height), self._count, self._side = shape, len(layers), 2 * reach + 1
-        self._groups = math.ceil(len(layers) / LANES)
+        self._groups, self._pool = math.ceil(len(layers) / LANES), pool
         rows = np.arange(height + len(layers) - 1) - layers[-1]
         self._padded = width, len(rows) + self._groups * LANES
         self._detector = slice(len(layers) - 1, len(rows))
@@ -47,18 +50,32 @@ class Layers:
 
     def forward(self, volume: np.ndarray, angles: np.ndarray) -> np.ndarray:
         views = np.zeros((len(angles), *self._padded), np.float32)
-        self._add(angles, volume, views, backwards=False)
+
+        def add(part: slice) -> None:
+            self._add(angles[part], volume, views[part], 0, backwards=False)
+
+        parallel_map(add, split(len(angles), min(threads_of(self._pool), len(angles))), self._pool)
         return views[..., self._detector]
 
     def adjoint(self, views: np.ndarray, angles: np.ndarray) -> np.ndarray:
         volume, padded = self.zeros(), np.zeros((len(angles), *self._padded), np.float32)
         padded[..., self._detector] = views
-        self._add(angles, volume, padded, backwards=True)
+
+        def add(group: int) -> None:
+            self._add(angles, volume[group, None], padded, group, backwards=True)
+
+        parallel_map(add, range(self._groups), self._pool)
         volume[-1, ..., self._count - (self._groups - 1) * LANES :] = 0
         return volume
 
     def _add(
-        self, angles: np.ndarray, volume: np.ndarray, padded: np.ndarray, backwards: bool
+        self,
+        angles: np.ndarray,
+        volume: np.ndarray,
+        padded: np.ndarray,
+        group: int,
+        backwards: bool,
     ) -> None:
-        views = padded.reshape(len(angles), -1)
+        """The `volume` begins with this `group`."""
+        views = padded.reshape(len(angles), -1)[:, group * LANES :]
         _layers.add(self._points, self._pixels, angles, volume, views, backwards)

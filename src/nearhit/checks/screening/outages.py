@@ -28,6 +28,7 @@ from nearhit.scans.corrections import Corrections
 from nearhit.scans.frames import in_threads
 from nearhit.scans.prepare.spots import LARGEST_SPOT
 from nearhit.scans.scan import Scan
+from nearhit.spans import batches
 
 _LEAST_VIEWS = 8
 _MOST_MISSES = 32  # hints that come to nothing
@@ -36,6 +37,7 @@ _HOLE = 2.8  # times the usual turn, where views were left out
 MAY_HIDE = 0.07  # of the columns
 _FARTHEST = 2  # detector widths from the axis, for a part of the sample
 _HINTS_AT_ONCE, _LARGE_FRAME = 8, 1 << 19  # hints, and pixels
+_PIXELS_AT_ONCE = 1 << 16
 
 _Suspect = tuple[jumps.Jump, int, int]
 """With a view in which it is sound, and the one beside it in which it is not."""
@@ -257,22 +259,27 @@ class Search:
         """The sums of the steps across each box's sides, at each of the `OFFSETS`."""
         borders = [jumps.sides(box, self._shape, out) for box in boxes for out in OFFSETS]
         lines = [
-            (number, at, sign, self._pixels(line))
+            (4 * number + at, sign, self._pixels(line))
             for number, sides in enumerate(borders)
             for at, side in enumerate(sides)
             for sign, line in ((1, side.inner), (-1, side.outer))
         ]
+        sides, signs, pixels = zip(*lines, strict=True)
+        sides, signs = (np.repeat(each, [at.shape[1] for at in pixels]) for each in (sides, signs))
+        rows, columns = np.concatenate(pixels, axis=1)
 
         def measure(frames: np.ndarray, band: slice) -> np.ndarray:
-            steps = np.zeros((len(frames), len(borders), 4), "f4")
-            for number, side, sign, pixels in lines:
-                rows, columns = pixels[:, (band.start <= pixels[0]) & (pixels[0] < band.stop)]
-                logs = self._sums.logs(frames[:, rows - band.start, columns], (rows, columns))
-                steps[:, number, side] += sign * logs.sum(axis=1)
-            return steps.reshape(len(frames), -1)
+            """Many lines at once, or the threads would only queue for the interpreter."""
+            steps = np.zeros((len(frames), 4 * len(borders)), "f4")
+            inside = np.flatnonzero((band.start <= rows) & (rows < band.stop))
+            for part in batches(len(inside), max(_PIXELS_AT_ONCE // len(frames), 1)):
+                side, y, x, sign = (each[inside[part]] for each in (sides, rows, columns, signs))
+                logs = self._sums.logs(frames[:, y - band.start, x], (y, x))
+                starts = np.flatnonzero(np.diff(side, prepend=-1))
+                steps[:, side[starts]] += np.add.reduceat(logs * sign, starts, axis=1)
+            return steps
 
-        needed = np.isin(np.arange(self._shape[0]), np.concatenate([at[0] for *_, at in lines]))
-        return in_bands(self._frames, measure, needed=needed)
+        return in_bands(self._frames, measure, needed=np.isin(np.arange(self._shape[0]), rows))
 
     def _repeats(self, boxes: list[Box]) -> Sweep:
         """How many live pixels of each box are as in the frame before."""

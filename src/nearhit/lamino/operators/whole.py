@@ -12,8 +12,6 @@ from nearhit.lamino.operators.ztransform import ZTransform
 from nearhit.once import cached_property
 from nearhit.parallel import parallel_map
 
-_ROWS_PER_TASK = 8
-
 
 class Operator:
     """The projector on whole `[y, z, x]` volumes and padded `[angle, row, col]` projections."""
@@ -25,7 +23,6 @@ class Operator:
         self.z = ZTransform(geometry)
         self.every_plane = np.arange(geometry.planes)
         self.work = np.zeros((geometry.planes, geometry.n, 2, geometry.n), np.float32)
-        self._blocks = [slice(y, y + _ROWS_PER_TASK) for y in range(0, geometry.n, _ROWS_PER_TASK)]
 
     @cached_property
     def kernels(self) -> np.ndarray:
@@ -36,7 +33,7 @@ class Operator:
 
     def project(self, volume: np.ndarray) -> np.ndarray:
         """Line integrals through `volume`, on the padded detector."""
-        self._to_planes(volume, self.every_plane)
+        self.z.forward(volume, self.every_plane, self.work, self.pool)
         spectra = self._each(lambda p: self.planes.project(p, self.work[p]), self.every_plane)
         return from_spectra(self.geometry, np.stack(spectra, axis=0))
 
@@ -55,15 +52,12 @@ class Operator:
     def convolve(self, volume: np.ndarray, planes: np.ndarray) -> None:
         """Write the normal operator's result for the given planes of `volume` to `work`."""
         kernels = self.kernels
-        self._to_planes(volume, planes)
+        self.z.forward(volume, planes, self.work, self.pool)
         self._each(lambda p: self.planes.apply(kernels[p], self.work[p]), planes)
-
-    def _to_planes(self, volume: np.ndarray, planes: np.ndarray) -> None:
-        self._each(lambda ys: self.z.forward(volume[ys], planes, self.work[:, ys]), self._blocks)
 
     def _to_volume(self) -> np.ndarray:
         volume = np.empty((self.geometry.n, self.geometry.nz, self.geometry.n), np.float32)
-        self._each(lambda ys: self.z.adjoint(self.work[:, ys], volume[ys]), self._blocks)
+        self.z.descend(self.work, None, volume, 0.0, pool=self.pool)
         return volume
 
     def _each(self, function: Callable, items: Iterable) -> list:
