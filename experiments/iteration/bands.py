@@ -44,7 +44,7 @@ def coded_bytes(counts):
     array = np.empty((1, counts.size // PIECE, code_bytes(PIECE, 16)), np.uint8)
     port = Codes(array, PIECE, 16, units=np.ones(1, "f")).writer()
     pass_rows(counts.reshape(1, -1, PIECE), port, write=False)
-    return len(squeeze([array], 16))
+    return len(squeeze([array], 16, PIECE))
 
 
 def solve(trial, band):

@@ -251,8 +251,11 @@ def test_with_units_a_piece_of_any_size_loses_half_a_unit_and_both_ends_agree():
 
 def through_a_link(codes):
     """Their squeezed bytes, which must give them back."""
-    squeezed, arrived = squeeze(codes.array, codes.bits), np.full_like(codes.array, 0x7F)
-    spread(squeezed, [arrived], codes.bits)
+    squeezed, arrived = (
+        squeeze(codes.array, codes.bits, codes.width),
+        np.full_like(codes.array, 0x7F),
+    )
+    spread(squeezed, [arrived], codes.bits, codes.width)
     assert np.array_equal(arrived, codes.array)
     return squeezed
 
@@ -266,16 +269,18 @@ def test_squeezed_codes_come_back_as_they_were_or_not_at_all(bits):
     assert len(squeezed) < 0.7 * sent.array.nbytes
     for wrong in *(squeezed[:end] for end in range(40)), squeezed[:-1], np.r_[squeezed, squeezed]:
         with pytest.raises(Damaged):
-            spread(wrong, [sent.array.copy()], bits)
+            spread(wrong, [sent.array.copy()], bits, sent.width)
 
 
 @pytest.mark.parametrize("bits", STEPPED_WIDTHS)
 def test_arrays_that_were_squeezed_with_their_ends_can_be_joined_in_any_order(bits):
     arrays = np.random.default_rng(0).integers(3, size=(6, code_bytes(128, bits)), dtype=np.uint8)
     arrays[:, :2] = np.array([0, 0, 7, 7, 0, 9])[:, None]  # heads that repeat, or are zero
-    parts = np.split(squeeze(list(arrays), bits, ends := np.zeros(6, np.int64)), ends[:-1])
+    parts = np.split(squeeze(list(arrays), bits, 128, ends := np.zeros(6, np.int64)), ends[:-1])
     order = [3, 0, 5, 1, 2]
-    spread(np.concatenate([parts[n] for n in order]), [arrived := np.empty_like(arrays[1:])], bits)
+    spread(
+        np.concatenate([parts[n] for n in order]), [arrived := np.empty_like(arrays[1:])], bits, 128
+    )
     assert np.array_equal(arrived, arrays[order])
 
 
@@ -289,7 +294,7 @@ def test_any_bytes_can_be_squeezed_and_none_overrun_a_reader(bits):
                 codes.array[...] = values * chosen[: codes.array.size].reshape(codes.array.shape)
                 rubbish = rng.permutation(through_a_link(codes))
                 with contextlib.suppress(Damaged):
-                    spread(rubbish, [codes.array], bits)
+                    spread(rubbish, [codes.array], bits, codes.width)
 
 
 @pytest.mark.parametrize("spread_in_steps", [0.7, 1, 1.5, 2, 3, 10, 25])
@@ -298,6 +303,30 @@ def test_squeezed_codes_are_within_a_third_of_a_bit_of_their_entropy(spread_in_s
     pass_rows(values, codes._replace(units=np.ones(PLACES, "f")).writer(), write=False)
     shares = np.unique(np.rint(values), return_counts=True)[1] / values.size
     assert 8 * len(through_a_link(codes)) / values.size < 0.33 - shares @ np.log2(shares)
+
+
+@pytest.mark.parametrize("bits", STEPPED_WIDTHS)
+@pytest.mark.parametrize("likeness", [0.5, 0.8, 0.95, 1])
+def test_a_row_costs_little_more_than_what_it_adds_to_the_one_before(bits, likeness):
+    def bits_of(values):
+        codes = new_codes(values.shape[2], bits)._replace(units=np.ones(PLACES, "f"))
+        pass_rows(values, codes.writer(), write=False)
+        return 8 * len(through_a_link(codes)) / values.size
+
+    news = random(20 * PIECE, scale=20)
+    news[:, 1:] *= np.sqrt(1.01 - likeness**2)
+    rows = news.copy()
+    for row in range(1, ROWS):
+        rows[:, row] += likeness * rows[:, row - 1]
+    assert bits_of(rows) < bits_of(news) + 0.05
+
+
+@pytest.mark.parametrize("bits", STEPPED_WIDTHS)
+def test_rows_that_repeat_take_a_byte_for_each_piece(bits):
+    codes = new_codes(20 * PIECE, bits)._replace(units=np.ones(PLACES, "f"))
+    pass_rows(random(20 * PIECE, scale=5)[:, [0] * ROWS], codes.writer(), write=False)
+    first_rows = squeeze(codes.array[:, 0], bits, codes.width)
+    assert len(through_a_link(codes)) == len(first_rows) + PLACES * (ROWS - 1) * 20
 
 
 class Link:
@@ -340,7 +369,7 @@ def test_any_build_reads_the_codes_of_any_other_and_keeps_the_same_trend(bits, l
     for seed in range(4):
         sent = values * (1 + random(width, seed, 0.1)) / 100
         pass_rows(sent, codes_of(link.writer).writer(), write=True)
-        squeezed = squeeze(link.codes.array, bits)
+        squeezed = squeeze(link.codes.array, bits, width)
         with monkeypatch.context() as other_machine:
             use_build(other_machine, lanes)
             assert np.array_equal(through_a_link(link.codes), squeezed)

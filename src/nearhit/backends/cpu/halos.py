@@ -55,14 +55,14 @@ class _HeldRow:
         codes, update, _ = self._begin(unit)
         pass_rows(row, update.sender(self.kept, codes), write=True)
         update.check("a boundary row")
-        return codes.array if codes.bits == WHOLE else squeeze([codes.array], codes.bits)
+        return codes.array if codes.bits == WHOLE else squeeze([codes.array], _ROOM, self._width)
 
     def take(self, message: np.ndarray, unit: float, row: np.ndarray) -> None:
         codes, update, trend = self._begin(unit)
         if codes.bits == WHOLE:
             codes.array.reshape(-1)[:] = message
         else:
-            spread(message, [codes.array], codes.bits)
+            spread(message, [codes.array], _ROOM, self._width)
         pass_rows(row, codes.reader(), update.adder(self.kept), write=True)
         for each in filter(None, (update, trend)):
             each.check("a boundary row")

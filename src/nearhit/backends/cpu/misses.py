@@ -51,6 +51,13 @@ Lines = Callable[[slice], Any]
 """Gives some rows of the input as the z transform takes them."""
 
 
+def rice(bits: int, width: int) -> Packing:
+    """For stepped codes in rows of `width` values."""
+    return Packing(
+        partial(squeeze, bits=bits, width=width), partial(spread, bits=bits, width=width)
+    )
+
+
 class Misses:
     """Some planes of one input, on their way to their owners and back."""
 
@@ -302,8 +309,7 @@ class NearMisses(Misses):
         exchange = self._node.exchange
         if self.plan.stepped is None or not isinstance(exchange, SocketExchange):
             return nullcontext()
-        ways = (Packing(partial(squeeze, bits=b), partial(spread, bits=b)) for b in self._bits)
-        return exchange.packed(*ways)
+        return exchange.packed(*(rice(bits, self._entries.width) for bits in self._bits))
 
     def _use_bits(self, bits: Bits) -> None:
         self._bits = bits

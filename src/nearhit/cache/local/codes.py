@@ -58,19 +58,22 @@ def slots_of(chosen: np.ndarray, places: int) -> np.ndarray:
     return slots
 
 
-def squeeze(codes: Sequence[np.ndarray], bits: int, ends: np.ndarray = _NO_ENDS) -> np.ndarray:
-    """Contiguous arrays of pieces with room for one of the `STEPPED_WIDTHS`, joined in Rice's code.
+def squeeze(
+    codes: Sequence[np.ndarray], bits: int, width: int, ends: np.ndarray = _NO_ENDS
+) -> np.ndarray:
+    """Contiguous arrays of rows with room for one of the `STEPPED_WIDTHS`, joined in Rice's code.
 
-    That takes little more than the integers' entropy, and at worst a fifth more than their room.
+    That takes little more than the entropy of what each row adds to the one before it, and at worst
+    a fifth more than their room.
     The int64 `ends` are told where each array's bytes end. Those may then be joined in any order.
     """
     out = np.empty(sum(each.nbytes for each in codes) * 5 // 4 + _SQUEEZED_SLACK, np.uint8)
-    return out[: _codes.squeeze(list(codes), out, bits, ends)]
+    return out[: _codes.squeeze(list(codes), out, bits, code_bytes(width, bits), ends)]
 
 
-def spread(squeezed: np.ndarray, codes: Sequence[np.ndarray], bits: int) -> None:
-    """The reverse of `squeeze`, into any arrays of as many pieces."""
-    if _codes.spread(list(codes), squeezed, bits) != len(squeezed):
+def spread(squeezed: np.ndarray, codes: Sequence[np.ndarray], bits: int, width: int) -> None:
+    """The reverse of `squeeze`, into arrays that each have the room of one or more of those."""
+    if _codes.spread(list(codes), squeezed, bits, code_bytes(width, bits)) != len(squeezed):
         raise Damaged("some codes did not fill their rows")
 
 

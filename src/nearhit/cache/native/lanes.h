@@ -79,6 +79,7 @@ INLINE Words packed(const Ints *v, const int bits) {
     return in_order(bits == 8 ? X86(packs_epi16)(two, X86(packs_epi32)((Register)v[2], (Register)v[3])) : two, bits);
 }
 INLINE Words weighed(Words v, uint32_t weights) { return (Words)X86(madd_epi16)((Register)v, X86(set1_epi32)(weights)); }
+INLINE Shorts share_of(Shorts v, int16_t share) { return (Shorts)X86(mulhrs_epi16)((Register)v, X86(set1_epi16)(share)); }
 INLINE Words byte_sums(Bytes v) { return (Words)X86(sad_epu8)((Register)v, (Register){0}); }
 
 #else
@@ -129,6 +130,12 @@ INLINE Words weighed(Words v, uint32_t weights) {
 #else
     return (Words)((Ints)(v << 16) >> 16) * (weights & 0xFFFF) + (Words)((Ints)v >> 16) * (weights >> 16);
 #endif
+}
+
+/* The nearest integers to `v` times `share` / 2¹⁵. */
+INLINE Shorts share_of(Shorts v, int16_t share) {
+    for (int i = 0; i < 2 * LANES; i++) v[i] = (v[i] * share + (1 << 14)) >> 15;
+    return v;
 }
 
 /* Words with the same total as the bytes. */

@@ -54,19 +54,12 @@ INLINE void pass_pay(const Coder *c, Where at, Floats *given, const int room) {
     uses_dues(c, at) ? pay(c, at, given, 1, room) : pay(c, at, given, 0, room);
 }
 
-INLINE float sum_of_squares(const Floats *values) {
-    typedef float Four __attribute__((vector_size(16), aligned(1), may_alias));
-    Floats sums = {0};
-    Four four = {0};
-    EACH_VECTOR sums += values[i] * values[i];
-    UNROLLED for (int part = 0; part < LANES / 4; part++) four += ((const Four *)&sums)[part];
-    return (four[0] + four[2]) + (four[1] + four[3]);
-}
-
 INLINE void pass_answer(const Coder *c, Where at, Floats *given, const int room) {
     double *figures = (double *)c->views[FIGURES].buf + 2 * at.row;
     const Word sample = {((const Bits *)given)[(at.row * 37u + at.piece * 59u) % PIECE] ^ ~mix(at.piece) << 31};
-    figures[0] += sum_of_squares(given), figures[1] += sample.value;
+    Floats squares = {0};
+    EACH_VECTOR squares += given[i] * given[i];
+    figures[0] += sum_of(squares), figures[1] += sample.value;
     if (!c->table.bits) return encode(c, at, given, room);
 
     Floats due[VECTORS], debt[VECTORS], sent[VECTORS];

@@ -40,6 +40,13 @@ INLINE Floats peaks(const Floats *values) {
     return further(tops[0], tops[1]);
 }
 
+INLINE float sum_of(Floats v) {
+    typedef float Four __attribute__((vector_size(16), aligned(1), may_alias));
+    Four four = {0};
+    UNROLLED for (int part = 0; part < LANES / 4; part++) four += ((const Four *)&v)[part];
+    return (four[0] + four[2]) + (four[1] + four[3]);
+}
+
 /* Vector `i` of a piece's integers of 8 or 16 `bits`. */
 INLINE Floats levels_at(const char *levels, int i, const int bits) {
     return as_floats(bits == 8 ? of_chars(levels + LANES * i) : of_shorts(levels + 2 * LANES * i));

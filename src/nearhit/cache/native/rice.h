@@ -1,19 +1,24 @@
 /* Rice's code for pieces of stepped codes, which takes the slack out of them for a journey.
  *
- * Integers are folded to 0, -1, 1, -2, ... A piece travels as:
+ * Neighbouring rows are much alike, so each integer first loses a share of the one in the row above.
+ * What is left is folded to 0, -1, 1, -2, ... A piece travels as:
  *
- *     a byte     how many low bits are written out, or ZEROS; and whether the head is NEW
+ *     a byte     how many low bits are written out; which of the SHARES; and whether the head is NEW
  *     its head   if it differs from the last piece's
  *     low bits   one plane of PIECE bits for each, the lowest first
  *     the rest   of each integer in unary, as so many zeros and a one, up to a whole byte
+ *
+ * A piece of which nothing is left has no bits. Its byte has ZEROS for its share, and that below.
  */
 #pragma once
 #include "piece.h"
 
-enum { ZEROS = 31, NEW = 32 };
+enum { LOW = 15, SHARE = 16, ZEROS = 7, NEW = 128 };
+static const uint8_t SHARES[ZEROS] = {0, 32, 58, 80, 99, 114, 127}; /* of 128 */
 enum { PLANE = PIECE / 8, BLOCKS = VECTORS / 4 }; /* a piece's bytes fill so many vectors */
 enum { MOST_UNARY = 48, LONGEST_RUN = 56 };        /* bytes of a piece, and bits that one store takes */
 enum { REACH = 1 + HEAD + 16 * PLANE + MOST_UNARY + 8 }; /* the bytes that a piece's loads or stores may touch */
+enum { AHEAD = 2048 };                                   /* bytes that are asked for before their turn */
 
 #define EACH_BLOCK UNROLLED for (int j = 0; j < BLOCKS; j++)
 #if LANES == 16
@@ -77,25 +82,33 @@ INLINE uint8_t *write_unary(uint8_t *to, const Bytes *rests) {
 /* In a room of 16 bits, the piece's two halves share each pair of bytes. */
 INLINE Bytes low_bytes(Pairs first, Pairs second) { return (Bytes)((first & 255) | second << 8); }
 
-INLINE Pairs folded_at(const char *codes, int j) {
-    const Shorts counts = ((const Shorts *)(codes + HEAD))[j];
-    return (Pairs)counts << 1 ^ (Pairs)(counts >> 15);
+/* The `share` of vector j of the piece `above`. */
+INLINE Bytes foreseen(const char *above, int j, int share, const int bits) {
+    const Pairs v = ((const Pairs *)(above + HEAD))[j];
+    if (bits > 8) return (Bytes)share_of((Shorts)v, SHARES[share] << 8);
+    return low_bytes((Pairs)share_of((Shorts)(v << 8), SHARES[share]), (Pairs)share_of((Shorts)(v & 0xFF00), SHARES[share]));
 }
 
-INLINE uint8_t *write_piece(uint8_t *to, const char *codes, uint32_t last_head, const int bits) {
+INLINE Pairs folded_at(const char *codes, const char *above, int j, int share, const int bits) {
+    const Bytes counts = ((const Bytes *)(codes + HEAD))[j], guess = foreseen(above, j, share, bits);
+    const Bytes bytes = counts - guess;
+    const Pairs pairs = (Pairs)counts - (Pairs)guess;
+    if (bits == 8) return (Pairs)((bytes + bytes) ^ (Bytes)((Chars)bytes < 0));
+    return pairs << 1 ^ (Pairs)((Shorts)pairs >> 15);
+}
+
+INLINE uint8_t *write_piece(uint8_t *to, const char *codes, const char *above, int share, uint32_t last_head, const int bits) {
     Pairs folded[2][BLOCKS];
     Words sums = {0};
-    EACH_BLOCK {
-        const Chars counts = ((const Chars *)(codes + HEAD))[j];
-        if (bits == 8) folded[0][j] = (Pairs)(((Bytes)counts + (Bytes)counts) ^ (Bytes)(counts < 0));
-        else folded[0][j] = folded_at(codes, j), folded[1][j] = folded_at(codes, BLOCKS + j);
-        if (bits == 8) sums += byte_sums((Bytes)folded[0][j]);
-        else UNROLLED for (int h = 0; h < 2; h++) sums += ((Words)folded[h][j] & 0xFFFF) + ((Words)folded[h][j] >> 16);
+    EACH_BLOCK UNROLLED for (int h = 0; h < bits / 8; h++) {
+        const Words v = (Words)(folded[h][j] = folded_at(codes, above, BLOCKS * h + j, share, bits));
+        if (bits == 8) sums += byte_sums((Bytes)v);
+        else sums += (v & 0xFFFF) + (v >> 16);
     }
     /* So many low bits suit the integers' mean, and leave rests whose sum fits a byte. */
     const uint32_t sum = total(sums), low = 31 - __builtin_clz((sum + 58) / 256 * 2 + 1);
     const int is_new = head_of(codes) != last_head;
-    *to++ = (sum ? low : ZEROS) | NEW * is_new;
+    *to++ = (sum ? low | share * SHARE : share | ZEROS * SHARE) | NEW * is_new;
     *(Short *)to = head_of(codes), to += HEAD * is_new;
     if (!sum) return to;
 
@@ -146,11 +159,23 @@ INLINE size_t find_ones(const uint8_t *from, uint8_t *places) {
 }
 #endif
 
+/* Undoes `folded_at`. */
+INLINE void unfold(Pairs folded, char *codes, const char *above, int j, int share, const int bits) {
+    const Bytes guess = foreseen(above, j, share, bits);
+    if (bits == 8) ((Bytes *)(codes + HEAD))[j] = (((Bytes)(folded >> 1) & 127) ^ -((Bytes)folded & 1)) + guess;
+    else ((Pairs *)(codes + HEAD))[j] = (folded >> 1 ^ -(folded & 1)) + (Pairs)guess;
+}
+
 /* It may read REACH bytes. NULL if they start with no piece. */
-INLINE const uint8_t *read_piece(const uint8_t *from, char *codes, uint32_t *head, const int bits) {
-    const uint32_t low = *from & ZEROS, is_new = *from++ >= NEW, new_head = head_of((const char *)from);
+INLINE const uint8_t *read_piece(const uint8_t *from, char *codes, const char *above, uint32_t *head, const int bits) {
+    const uint32_t low = *from & LOW, share = *from / SHARE & ZEROS, is_new = *from++ >= NEW;
+    const uint32_t new_head = head_of((const char *)from);
     *(Short *)codes = *head = is_new ? new_head : *head, from += HEAD * is_new;
-    if (low == ZEROS) return memset(codes + HEAD, 0, PIECE / 8 * bits), from;
+    if (share == ZEROS) {
+        if (RARELY(low >= ZEROS)) return NULL;
+        for (int j = 0; j < BLOCKS * bits / 8; j++) unfold((Pairs){0}, codes, above, j, low, bits);
+        return from;
+    }
     _Alignas(64) uint8_t room[64 + 8 * MOST_UNARY], *places = room + 64;
     places[-1] = -1;
     const size_t unary = low < (uint32_t)bits ? find_ones(from + low * PLANE, places) : 0;
@@ -166,77 +191,104 @@ INLINE const uint8_t *read_piece(const uint8_t *from, char *codes, uint32_t *hea
     } while ((bit += 4) < low);
     EACH_BLOCK {
         const Pairs rests = (Pairs)(((Bytes *)places)[j] - ((Bytes *)(places - 1))[j] - 1);
-        if (bits == 8) {
-            const Bytes folded = (Bytes)(rests << low) | ((Bytes)lows[0][j] & (uint8_t)((1 << low) - 1));
-            ((Bytes *)(codes + HEAD))[j] = ((Bytes)((Pairs)folded >> 1) & 127) ^ -(folded & 1);
-        } else UNROLLED for (int h = 0; h < 2; h++) {
-            const Pairs folded = (rests >> 8 * h & 255) << low | (lows[h][j] & (uint16_t)((1 << low) - 1));
-            ((Pairs *)(codes + HEAD))[BLOCKS * h + j] = folded >> 1 ^ -(folded & 1);
+        const uint16_t mask = ((1 << low) - 1) * (bits == 8 ? 0x0101 : 1);
+        UNROLLED for (int h = 0; h < bits / 8; h++) {
+            const Pairs rest = rests >> 8 * h & (uint16_t)(bits == 8 ? 0xFFFF : 255);
+            unfold(rest << low | (lows[h][j] & mask), codes, above, BLOCKS * h + j, share, bits);
         }
     }
     return from + low * PLANE + unary;
 }
 
-/* NULL if the room up to `end` may not do. */
-static uint8_t *write_pieces(uint8_t *to, uint8_t *end, const Py_buffer *codes, uint32_t *head, int bits) {
-    const char *piece = codes->buf, *last = piece + codes->len;
-    for (; piece < last; *head = head_of(piece), piece += code_bytes(bits)) {
-        if (end - to < REACH) return NULL;
-        to = bits == 8 ? write_piece(to, piece, *head, 8) : write_piece(to, piece, *head, 16);
+/* Which of the SHARES of the row `above` fits a row best, by the first integers of each piece. */
+INLINE int share_for(const char *row, const char *above, size_t size, const int bits) {
+    Floats products = {0}, squares = {0};
+    for (size_t at = HEAD; at < size; at += code_bytes(bits))
+        UNROLLED for (int i = 0; i < VECTORS / 4; i++) {
+            const Floats known = levels_at(above + at, i, bits);
+            products += known * levels_at(row + at, i, bits), squares += known * known;
+        }
+    const float product = 256 * sum_of(products), square = sum_of(squares);
+    int share = 0;
+    for (int next = 1; next < ZEROS; next++) share += product > square * (SHARES[next - 1] + SHARES[next]);
+    return share;
+}
+
+/* Of rows of `size` bytes. NULL if the room up to `end` may not do. */
+INLINE uint8_t *write_rows(uint8_t *to, uint8_t *end, const Py_buffer *codes, size_t size, uint32_t *head, const int bits) {
+    uint32_t last_head = *head;
+    for (const char *first = codes->buf, *last = first + codes->len, *row = first; row < last; row += size) {
+        const size_t up = row > first ? size : 0;
+        const int share = up ? share_for(row, row - up, size, bits) : 0;
+        for (const char *piece = row; piece < row + size; last_head = head_of(piece), piece += code_bytes(bits)) {
+            if (RARELY(end - to < REACH)) return NULL;
+            for (int line = 0; line <= bits / 4; line++) __builtin_prefetch(piece + AHEAD + size + 64 * line);
+            to = write_piece(to, piece, piece - up, share, last_head, bits);
+        }
     }
-    return to;
+    return *head = last_head, to;
 }
 
 /* NULL if the pieces don't end before `end`. The last ones are read from a copy that has room after it. */
-static const uint8_t *read_pieces(const uint8_t *from, const uint8_t *end, const Py_buffer *codes, uint32_t *head, int bits) {
+INLINE uint8_t *read_rows(uint8_t *from, uint8_t *end, const Py_buffer *codes, size_t size, uint32_t *head, const int bits) {
+    _Alignas(64) static const char nothing[HEAD + 2 * PIECE];
     uint8_t tail[REACH] = {0};
-    for (char *piece = codes->buf, *last = piece + codes->len; piece < last; piece += code_bytes(bits)) {
+    for (char *first = codes->buf, *last = first + codes->len, *piece = first; piece < last; piece += code_bytes(bits)) {
         const uint8_t *start = RARELY(end - from < REACH) ? memcpy(tail, from, end - from) : from;
-        const uint8_t *stop = bits == 8 ? read_piece(start, piece, head, 8) : read_piece(start, piece, head, 16);
+        for (int line = 0; line <= bits / 4; line++) __builtin_prefetch(piece + AHEAD + 64 * line, 1);
+        const uint8_t *stop = read_piece(start, piece, piece >= first + size ? piece - size : nothing, head, bits);
         if (RARELY(!stop || stop - start > end - from)) return NULL;
         from += stop - start;
     }
     return from;
 }
 
+NOT_INLINED uint8_t *convert_rows(uint8_t *at, uint8_t *end, const Py_buffer *codes, size_t size, uint32_t *head, int bits, int reads) {
+    if (reads) return bits == 8 ? read_rows(at, end, codes, size, head, 8) : read_rows(at, end, codes, size, head, 16);
+    return bits == 8 ? write_rows(at, end, codes, size, head, 8) : write_rows(at, end, codes, size, head, 16);
+}
+
 /* Takes the arrays of a list between `tight`, which has their bytes in Rice's code, and their own room.
  * Returns how many of those bytes they took, or None if there were too few. As far as `ends` has
  * room, it is told where each array ends, and none builds on the head before it. */
-static PyObject *convert(PyObject *list, const Py_buffer *tight, int bits, const Py_buffer *ends) {
-    const int reads = !ends;
+static PyObject *convert(PyObject *list, const Py_buffer *tight, int bits, Py_ssize_t row, const Py_buffer *ends) {
     Py_ssize_t count = PyList_Size(list), taken = 0;
     Py_buffer *parts = PyMem_Calloc(count + 1, sizeof(Py_buffer));
     if (!parts) return PyErr_NoMemory();
-    int is_whole = bits == 8 || bits == 16;
-    while (taken < count && !PyObject_GetBuffer(PyList_GetItem(list, taken), parts + taken, reads ? PyBUF_WRITABLE : PyBUF_SIMPLE))
-        is_whole = parts[taken++].len % code_bytes(bits) == 0 && is_whole;
+    int is_whole = (bits == 8 || bits == 16) && row > 0 && row % code_bytes(bits) == 0;
+    while (taken < count && !PyObject_GetBuffer(PyList_GetItem(list, taken), parts + taken, ends ? PyBUF_SIMPLE : PyBUF_WRITABLE))
+        is_whole = is_whole && parts[taken].len % row == 0, taken++;
     uint8_t *at = tight->buf, *end = at + tight->len;
     uint32_t head = 0;
     Py_BEGIN_ALLOW_THREADS
     for (Py_ssize_t i = 0; i < taken && at && is_whole; i++) {
         const int is_apart = ends && 8 * (i + 1) <= ends->len;
         if (is_apart) head = UINT32_MAX;
-        at = reads ? (uint8_t *)read_pieces(at, end, parts + i, &head, bits) : write_pieces(at, end, parts + i, &head, bits);
+        at = convert_rows(at, end, parts + i, row, &head, bits, !ends);
         if (at && is_apart) ((Long *)ends->buf)[i] = at - (uint8_t *)tight->buf;
     }
     Py_END_ALLOW_THREADS
     for (Py_ssize_t i = 0; i < taken; i++) PyBuffer_Release(parts + i);
     PyMem_Free(parts);
     if (taken < count) return NULL;
-    if (!is_whole) return PyErr_Format(PyExc_ValueError, "these are no whole pieces");
+    if (!is_whole) return PyErr_Format(PyExc_ValueError, "these are no whole rows");
     return at ? PyLong_FromSsize_t(at - (uint8_t *)tight->buf) : Py_NewRef(Py_None);
 }
 
 static PyObject *squeeze(PyObject *self, PyObject *args) {
     PyObject *list;
     Py_buffer BORROWED(tight), BORROWED(ends);
+    Py_ssize_t row;
     int bits;
-    return PyArg_ParseTuple(args, "O!w*iw*", &PyList_Type, &list, &tight, &bits, &ends) ? convert(list, &tight, bits, &ends) : NULL;
+    if (!PyArg_ParseTuple(args, "O!w*inw*", &PyList_Type, &list, &tight, &bits, &row, &ends)) return NULL;
+    return convert(list, &tight, bits, row, &ends);
 }
 
 static PyObject *spread(PyObject *self, PyObject *args) {
     PyObject *list;
     Py_buffer BORROWED(tight);
+    Py_ssize_t row;
     int bits;
-    return PyArg_ParseTuple(args, "O!y*i", &PyList_Type, &list, &tight, &bits) ? convert(list, &tight, bits, NULL) : NULL;
+    if (!PyArg_ParseTuple(args, "O!y*in", &PyList_Type, &list, &tight, &bits, &row)) return NULL;
+    return convert(list, &tight, bits, row, NULL);
 }

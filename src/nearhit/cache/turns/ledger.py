@@ -36,11 +36,10 @@ _REPAID_IN_A_LEAD = 0.55  # of that share, since the repayment then acts twice
 _FADING = 1 / 3
 """That debt fades by this share of what the momentum does, since the momentum is still growing. An
 error in iteration k moves the end of a solve in proportion to k."""
-_FULL_MOMENTUM = 0.93
-_LASTING = 0.95
-"""The share of a trend that lasts an iteration at that momentum."""
-_LEARNED = (1.0, 0.5)
-"""The share of what it missed that a trend takes on: of the inputs, and of the answers."""
+_LASTING = ((0.6, 0.75, 0.93), (0.95, 0.8, 0.95)), ((0.45, 0.78, 0.93), (0.92, 0.68, 0.95))
+"""For inputs and for answers: momenta, and the share of a trend that lasts an iteration."""
+_LEARNED = ((0.88, 0.93), (1.2, 1.05)), ((0.84, 0.89), (1.05, 0.5))
+"""Likewise, the share of what it missed that a trend takes on. Late codes are mostly rounding."""
 _LEAD = 0.4  # steps
 
 
@@ -91,9 +90,11 @@ class Turn(NamedTuple):
         A trend is the change for one step, and a miss makes up for as many as its entry is behind.
         """
         steps = 1 + self.has_rested + _LEAD * (1.0 * self.leads - self.has_led - self.has_rested)
-        lasting = _LASTING * min(self.momenta.now / _FULL_MOMENTUM, 1) ** 2
-        kept = np.where(self.has_rested, lasting**2, lasting)
-        ways = [(steps * kept, kept, (not fresh) * learned / steps) for learned in _LEARNED]
+        (now, last, _), ways = self.momenta, []
+        is_step = not fresh or (now > 0 and not last)  # the first input is a step from zero
+        for lasting, learned in zip(_LASTING, _LEARNED, strict=True):
+            kept = np.interp(now, *lasting) ** (1 + self.has_rested)
+            ways.append((steps * kept, kept, is_step * np.interp(now, *learned) / steps))
         return np.array(ways, np.float32).transpose(0, 2, 1).copy()
 
     def sent(self, gap: np.ndarray, step: np.ndarray, debt: np.ndarray) -> np.ndarray:
