@@ -26,7 +26,9 @@ finishing._ROUNDED_FROM_BYTES = 0
 scan_stamp.file_status = lambda path: (0, 0, 0)
 volume_rows._LEAST_STRIP_BYTES = volume_rows._COMMIT_SECONDS = 0
 from nearhit.jobs.worker.save_schedule import Schedule
-Schedule.is_due_at_the_end, Schedule.seconds_of_long_writing = lambda *_: True, 600
+from nearhit.jobs.worker import saving
+saving._WAIT_BEFORE_WRITING = 0
+saving.Saving._should_stand_by, Schedule.seconds_of_long_writing = saving.Saving.wait, 600
 """
 
 
