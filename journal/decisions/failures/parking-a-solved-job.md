@@ -18,6 +18,6 @@ A save already has two copies, which the agents guard and a drain moves, so park
 
 **Races.** A command may come just as the leader parks the job, so that the agents never see it switched off. The leader therefore waits only 5 s to be ended, and otherwise writes again.
 
-**Limits.** A lone node and a filtered backprojection have no save, and wait as before. So does a job whose last save fails.
+**Limits.** A lone node has no save, and waits as before. So does a job whose last save fails. A filtered backprojection saves only to be parked, so the queue has reserved no disk for that.
 
 **Tests.** `tests/recon/recovery/test_parking.py`: a later job runs meanwhile, a holder is killed, and the volume is fetched with no iteration done again.

@@ -1,6 +1,7 @@
 """A solved job that lacks its command gives up its nodes, and keeps its volume on two disks."""
 
 import os
+import shutil
 import signal
 
 import pytest
@@ -14,7 +15,7 @@ from nearhit.jobs.records import JobRecords
 from nearhit.recon.command.collecting import collect
 from nearhit.state.ledger import list_jobs
 from tests.recon.jobs import TILT, distance, read, start_recon, wait_for
-from tests.recon.killed_commands import BLIND, at_start, finish
+from tests.recon.killed_commands import BLIND, HELD_AT_THE_END, at_start, finish
 
 ITERATIONS = 30
 OPTIONS = {"lamino_angle": TILT, "slices": 16, "iterations": ITERATIONS, "no_cache": True}
@@ -45,9 +46,9 @@ def leave(scan, out, cluster, gate):
     return stopped.value.args[0]
 
 
-def wait_until_parked(cluster, job):
+def wait_until_parked(cluster, job, iteration=ITERATIONS):
     wait_for(lambda: statuses(cluster)[job] == "solved" and not jobs.active(cluster), "its parking")
-    assert list_jobs(cluster.registry)[job].saved_iteration == ITERATIONS
+    assert list_jobs(cluster.registry)[job].saved_iteration == iteration
     assert not Queue(cluster).holdings(but="")
 
 
@@ -84,6 +85,27 @@ def test_a_paused_command_fetches_its_parked_volume_when_it_wakes(scan, wanted, 
             command.send_signal(signal.SIGCONT)
         finish(command)
     assert distance(read(tmp_path / "v.h5"), wanted) < 1e-5
+
+
+def test_a_parked_backprojection_is_collected_without_its_scan(scan, tmp_path, monkeypatch):
+    given = {"lamino_angle": TILT, "slices": 16, "reconstruction_type": "fbp"}
+    wanted = read(nearhit.reconstruct(scan, out=tmp_path / "wanted.h5", **given).volumes[0])
+    at_start(
+        tmp_path, monkeypatch, BLIND + IMPATIENT + HELD_AT_THE_END.format(folder=str(tmp_path))
+    )
+    shutil.copy(scan, copy := tmp_path / "scan.h5")
+    with local.private(tmp_path / "cluster", 3) as cluster:
+        cluster_folder.mark_standing(cluster.folder)
+        words = "--reconstruction-type", "fbp", "--cluster", cluster.spec
+        with start_recon(copy, tmp_path / "v.h5", *words) as command:
+            wait_for((tmp_path / "held").exists, "its end")
+            command.kill()
+        copy.unlink()
+        (tmp_path / "released").touch()
+        wait_until_parked(cluster, job := min(list_jobs(cluster.registry)), 0)
+        os.kill(cluster.members()[0].pids.agent, signal.SIGKILL)
+        collect(cluster.spec, job, str(tmp_path / "fetched.h5"), False, lambda _: None)
+    assert distance(read(tmp_path / "fetched.h5"), wanted) == 0
 
 
 def test_a_job_that_cannot_save_keeps_its_node(scan, wanted, tmp_path, gate, up):

@@ -206,9 +206,14 @@ class BaseEpoch(ABC):
                 return False
             if agreed[2]:
                 self._saving.wait_together()
+        self._note_solved(solver)
+        return True
+
+    def _note_solved(self, solver: Solver) -> None:
+        """From now on the job may be parked. One without iterations calls this itself."""
+        self._solver = solver
         if self._saving.can_save:
             self._link.await_commands_for(PARK_AFTER)
-        return True
 
     def _steer(self, length: int) -> None:
         """Collective. A request counts once, so the solver may also choose its own end."""
@@ -230,7 +235,7 @@ class BaseEpoch(ABC):
         last = self._solver.iteration
         order, may_park = Order.NONE, self._leads and self._is_queued()
         if may_park and saving.wait() and last not in saving.confirmed:
-            order = saving.decide(last, True)
+            order = saving.decide(last, True) if last else Order.DATA
         if order := Order(mesh.share(int(order), int)):
             self._save(last, order, self._notes() if self._leads else b"", pool)
             saving.wait_until_idle()

@@ -194,6 +194,7 @@ class Epoch(BaseEpoch):
             if self._leads and self._spec.request.checks:
                 saver.large_findings[_SAMPLES] = self._findings.samples.get() or b""
             if problem.direct:
+                self._note_solved(self._engine)
                 return self._finish()
             self._engine.sharpen(refills)
             del refills  # they hold a volume
@@ -336,6 +337,10 @@ class Epoch(BaseEpoch):
             manifest = saving.open(self._record)
         is_whole = self._load_lasting(manifest)
         self._held.drop()
+        if self._prepared.problem.direct:  # it was parked, and its data term is its volume
+            saving.take_over(is_whole)
+            self._engine.tally = msgspec.msgpack.decode(manifest.meta, type=Tally)
+            return []
         # Another release may make another data term, which the saved state does not solve.
         is_foreign = not is_whole and is_of_another_release(self._spec)
         is_sound = self._has_sound_state(manifest) and not is_foreign
