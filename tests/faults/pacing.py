@@ -58,7 +58,7 @@ def no_rollback(rig, what, drains=False, spare=None):
     needed = {(job, e.epoch + 1) for job, e in latest.items() if spare in e.team}
     before = epochs()
     yield
-    if new := epochs() - before - needed:
+    if new := {(job, epoch) for job, epoch in epochs() - before - needed if job in latest}:
         raise Broken("no needless rollback", f"{what} led to the epochs {new}")
 
 

@@ -250,6 +250,19 @@ def _(module):
         if drain := self._changes.drain:
             note("leaving", job=self._job, epoch=self._record.epoch, nodes=drain.ending.planned)
 
+    @around(module.Epoch, "_look_for_urgent_jobs")
+    def _(look, self):
+        look(self)
+        if self._changes.suspension:
+            note("giving way", job=self._job)
+        if self._length:
+            note("steering", job=self._job)
+
+    @around(module, "compute_data_term")
+    def _(compute, *arguments):
+        reach("set-up")
+        return compute(*arguments)
+
 
 @on_import("nearhit.jobs.worker.saving")
 def _(module):

@@ -43,6 +43,8 @@ class Rig(ExitStack):
         self.volume, self.report = folder / "volume.h5", folder / "run.json"
         self.other_jobs = {f"job{n}": folder / f"job{n}.h5" for n in range(1, scenario.jobs)}
         """The volumes of the other jobs, by the names of their commands."""
+        self.length = ITERATIONS
+        """The iterations that the first job's volume must have."""
         self._trap_numbers, self._gate = count(), 0
         for part in ("traps", "fired", "logs"):
             (folder / part).mkdir(parents=True)
@@ -75,11 +77,15 @@ class Rig(ExitStack):
             self.start_nodes(*self.names, *["cacher"] * scenario.cache_node)
             for rank in range(scenario.clients):
                 self._start_client(rank)
+        trap = scenario.loss_in_set_up and self.trap("set-up", "kill node")
         self.start_command()
+        if trap:
+            self.kill(name := self.sprung(trap).node)
+            self.start_nodes(name)
         self.advance(0)
         running = 1 if scenario.queued else scenario.jobs
         for name, volume in self.other_jobs.items():
-            self._start_recon(name, ["--out", volume])
+            self.start_recon(name, ["--out", volume])
         self.wait(
             lambda: len({event.job for event in self.history.of("iteration")}) == running,
             "the other jobs to start",
@@ -134,14 +140,15 @@ class Rig(ExitStack):
         self.wait(lambda: all(joins(name) > before[name] for name in names), f"{names} to join")
 
     def start_command(self, nodes=None):
-        self._start_recon("command", ["--out", self.volume, "--report", self.report], nodes)
+        self.start_recon("command", ["--out", self.volume, "--report", self.report], nodes)
 
-    def _start_recon(self, name, outputs, nodes=None):
+    def start_recon(self, name, outputs, nodes=None, iterates=True):
         scenario = self.scenario
         words = ["recon", *self._scan_options, *outputs]
-        words += ["--tolerance", DEFAULT_TOLERANCE] if scenario.cached else ["--no-cache"]
-        words += ["--save-every", scenario.save_every] if scenario.save_every else []
-        words += ["--copies", scenario.copies] if scenario.copies else []
+        if iterates:
+            words += ["--tolerance", DEFAULT_TOLERANCE] if scenario.cached else ["--no-cache"]
+            words += ["--save-every", scenario.save_every] if scenario.save_every else []
+            words += ["--copies", scenario.copies] if scenario.copies else []
         if scenario.venue == "private":
             words += ["--nodes", nodes or scenario.nodes, "--work-dir", self.cluster]
         else:
@@ -234,7 +241,7 @@ class Rig(ExitStack):
 
     def wait_for_two_copies(self, without=()):
         def restored():
-            disks, jobs = Disks(self.history), {event.job for event in self.history.of("epoch")}
+            disks, jobs = Disks(self.history), {event.job for event in self.history.of("iteration")}
             return all(
                 (saves := self.saves(job))
                 and all(len(self.holders(p, disks) - {*without}) > 1 for p in saves[-1].packs)

@@ -9,7 +9,7 @@ from dataclasses import dataclass
 from itertools import groupby
 
 from nearhit.scans.volumes.drift import measure_drift
-from tests.faults import data_faults, faults, rack_faults, team_faults
+from tests.faults import data_faults, faults, queue_faults, rack_faults, team_faults
 from tests.faults.check import check
 from tests.faults.history import Violation
 from tests.faults.rig import ITERATIONS, NEARHIT, Broken, Rig
@@ -19,6 +19,7 @@ from tests.recon.jobs import distance, read
 ROUNDING = 1e-5
 DRIFT, SAMPLE_DRIFT = 0.01, 0.02
 _FAULTS = vars(faults) | vars(data_faults) | vars(team_faults) | vars(rack_faults)
+_FAULTS |= vars(queue_faults)
 _GEOMETRY = ["--lamino-angle", "20", "--slices", "16"]
 
 
@@ -43,6 +44,13 @@ def prepare(folder, scan):
     return path, volume
 
 
+def _exact(scan, iterations, folder):
+    words = ["recon", scan, "--out", volume := folder / "exact.h5", "--no-cache", "--nodes", "2"]
+    words += ["--iterations", str(iterations), *_GEOMETRY]
+    subprocess.run([*NEARHIT, *words], check=True, stdout=subprocess.DEVNULL)
+    return volume
+
+
 def run(scenario, folder, scans):
     scan, reference = prepare(scans, scenario.scan)
     began, chance, found, off = time.monotonic(), random.Random(scenario.seed), [], None
@@ -54,6 +62,8 @@ def run(scenario, folder, scans):
                 _FAULTS[name](rig, chance, *arguments)
             if not scenario.plant:
                 _finish(rig)
+                if rig.length != ITERATIONS:
+                    reference = _exact(scan, rig.length, folder)
                 off = distance(read(rig.volume), read(reference))
                 for volume in (rig.volume, *rig.other_jobs.values()):
                     found += _judge_volume(rig, read(volume), read(reference))
@@ -94,6 +104,8 @@ def _judge_report(rig):
     if rig.scenario.queued and len(order) != rig.scenario.jobs:
         yield Violation("admission", f"jobs that can't share the nodes ran in the order {order}")
     report = json.loads(rig.report.read_text())
+    if report["iterations"] != rig.length:
+        yield Violation("steered", f"{report['iterations']} iterations, and not {rig.length}")
     saves = {save.iteration for save in rig.saves()}
     resumed = {event.iteration for event in rig.events("load")}
     if not {*report["saved"]} <= saves or not resumed <= {*report["resumed_from"]} <= saves | {0}:

@@ -4,7 +4,8 @@ Seeds take the entries of `CATALOGUE` in turn as their first fault, so any `len(
 in a row cover them all. Seeds from `HARDER_FROM` on take those of `HARDER` instead, under one
 more of `HARDSHIPS` each, and seeds from `TEAMS_FROM` on those of `OF_TEAMS`. Seeds from
 `WIDE_FROM` on have `wide_planes`, and those from `QUIET_FROM` on a fault that ends no process.
-From `CHANGES_FROM` on, faults repeat, or nodes come and go by plan.
+From `CHANGES_FROM` on, faults repeat, or nodes come and go by plan. From `SHARED_FROM` on, the
+job is suspended or steered, or meets slow parts or a failure outside its iterations.
 Everything else is drawn from the seed, but not the timing.
 """
 
@@ -54,6 +55,8 @@ class Scenario:
     """Each job claims a whole node's memory, so the others wait until the first has ended."""
     wide_planes: bool = False
     """Rows are worked on in bands, and one node answers slowly."""
+    loss_in_set_up: bool = False
+    """A node dies before the job's first iteration, and comes back."""
     one_core: bool = False
     """For all processes together."""
     scan: str = "chip"
@@ -179,10 +182,30 @@ RELAYS = [
     (("kill", "node", "member"), {"memory": "1G", "offload": "planes"}),
     (("silent_link",), {"venue": "machines"}),
 ]
-RUNS = RELAYS_FROM + 2 * len(RELAYS)
+
+SHARED_FROM = 485
+_ONE_AT_A_TIME = {"queued": True, "memory": "1G"}
+_IN_LAST_SAVE = "pack.writing", "commit.swapping", "commit.swapped"
+SHARED = [
+    (("suspend",), _ONE_AT_A_TIME),
+    (("suspend",), _ONE_AT_A_TIME | {"etcd": True, "save_every": None}),
+    *((("crash_in_suspension", step), _ONE_AT_A_TIME) for step in (*_IN_LAST_SAVE, None)),
+    *((("steer", "finish", crash), {}) for crash in (None, "leader", "member")),
+    *((("steer", "set", crash), {}) for crash in ("leader", "member", "power loss")),
+    *((fault, {"etcd": True}) for fault in _both(("lose_etcd_and_node",))),
+    *(
+        (fault, {"venue": "machines"})
+        for fault in _both(("bad_link", "lossy"), ("bad_link", "slow"))
+    ),
+    *((fault, {}) for fault in _both(("slow_disk",))),
+    (("kill", "node", "member"), {"loss_in_set_up": True, "venue": "machines"}),
+]
+RUNS = SHARED_FROM + 3 * len(SHARED)
 
 
 def scenario(seed):
+    if seed >= SHARED_FROM:
+        return _shared(seed)
     if seed >= RELAYS_FROM:
         return _relays(seed)
     if seed >= RACKS_FROM:
@@ -201,6 +224,21 @@ def scenario(seed):
 def _save_every(chance, default=False):
     chance.random()  # unused, but without this draw every seed would stand for another scenario
     return None if default else chance.randint(1, 4)
+
+
+def _shared(seed):
+    chance, (first, kind) = random.Random(seed), SHARED[(seed - SHARED_FROM) % len(SHARED)]
+    other = chance.choice(_both(("kill", "worker"), ("kill", "node"), ("pause", "node")))
+    return Scenario(
+        (other, first) if first[0] == "steer" else (first, other),
+        seed,
+        nodes=chance.choice((3, 4, 5)),
+        sockets=chance.random() < 0.5,
+        scan=chance.choice(list(SCANS)),
+        cached=chance.random() < 0.5,
+        clients=0,
+        **{"save_every": chance.randint(1, 4)} | kind,
+    )
 
 
 def _relays(seed):

@@ -106,6 +106,9 @@ SHORT = {
         cached=True,
         clients=0,
     ),
+    "suspended, and then finished early": Scenario(
+        (("suspend",), ("steer", "finish", "leader")), queued=True, memory="1G", clients=0
+    ),
     "two jobs": Scenario((("kill", "node", "leader"),), jobs=2, clients=0),
 }
 

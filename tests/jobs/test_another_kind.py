@@ -13,6 +13,7 @@ import pytest
 
 import nearhit
 from nearhit.cluster.launch import local
+from nearhit.cluster.membership import control
 from nearhit.jobs.client import submit
 from nearhit.jobs.kinds import UnknownKind
 from nearhit.jobs.queue import endings
@@ -162,3 +163,17 @@ def test_a_resting_command_is_woken_when_its_turn_comes(cluster, hold):
         wait_for(running.done, "the command to end")
     assert running.result().total == expected(3)
     assert notices == ["queued, waiting for 40 jobs ahead to start"]
+
+
+def test_a_guest_yields_the_cores_and_then_its_room(cluster, hold):
+    guest = "c" * 16
+    leave(cluster, FIRST, Spec(30, 500 << 20, str(hold)), lambda progress: progress.iteration)
+    leave(cluster, SECOND, Spec(3, 900 << 20), lambda progress: progress.state == "queued")
+    small = Spec(10**6, 200 << 20, pause=0.02)
+    leave(cluster, guest, small, lambda progress: progress.iteration)
+    workers = control.probe(cluster.members()[0], cluster.secret).workers
+    assert os.getpriority(os.PRIO_PROCESS, workers[guest].pid) == 19
+    hold.unlink()
+    assert run(cluster, SECOND, Spec(3, 900 << 20)).total == expected(3)
+    (gave_way,) = Team.of(Ledger(cluster.registry, guest).read()).recoveries
+    assert gave_way.planned and SECOND in gave_way.reason

@@ -2,7 +2,7 @@
 
 from abc import ABC, abstractmethod
 from importlib import import_module
-from typing import NamedTuple, Protocol, Self
+from typing import TYPE_CHECKING, NamedTuple, Protocol, Self
 
 import msgspec
 
@@ -14,7 +14,9 @@ from nearhit.jobs.team import Team
 from nearhit.state.ledger import Ledger
 from nearhit.state.records import JobRecord
 from nearhit.state.saves.recall import Recall
-from nearhit.team.mesh import Mesh
+
+if TYPE_CHECKING:  # it imports NumPy, which `jobs list` does without
+    from nearhit.team.mesh import Mesh
 
 DEFAULT_KIND = "nearhit.recon.worker.kind:Reconstruction"
 """That of a stored job which names none."""
@@ -64,7 +66,7 @@ class Seat(NamedTuple):
     job: str
     record: JobRecord
     team: Team
-    mesh: Mesh
+    mesh: "Mesh"
     changes: Changes
     head_start: object = None
     """What this worker made ready while it stood by, if the job has a use for it."""

@@ -114,7 +114,7 @@ class Elector:
                 return steps.Probed(self._canvass(epoch, list(workers), latest=False))
             case steps.ProbeAll(epoch, with_lost):
                 return self._probe_all(epoch, with_lost)
-            case steps.CheckSave() | steps.Propose() if self._gives_way():
+            case steps.ReportLoss() | steps.Propose() if self._gives_way(instruction):
                 time.sleep(_ENDING_SECONDS)
             case steps.CheckSave(record, reachable):
                 if not self._catches_up(record):
@@ -155,11 +155,17 @@ class Elector:
         self._free = found[: len(up)]
         return steps.Probed(self._free, self._wanted, self._beat(), found[len(up) :])
 
-    def _gives_way(self) -> bool:
-        """Between two epochs, a job that is to be suspended frees its room, and this ends."""
+    def _gives_way(self, step: steps.ReportLoss | steps.Propose) -> bool:
+        """Between two epochs, a job that is to be suspended frees its room, and this ends.
+
+        After a failure it first forms a team, which records that and then gives way at once.
+        """
         ticket = (queue := Queue(self._cluster)).ticket(self._job)
         self._is_guest = bool(ticket and ticket.is_guest)
-        if gives_way := bool(ticket and ticket.gives_way_to):
+        last = step.team.recoveries[-1:] if isinstance(step, steps.Propose) else []
+        if not (ticket and ticket.gives_way_to):
+            return False
+        if gives_way := not ticket.reservation or all(each.planned for each in last):
             queue.suspend(self._job)
         return gives_way
 

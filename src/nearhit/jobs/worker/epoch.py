@@ -220,9 +220,8 @@ class BaseEpoch(ABC):
         solver, progress = self._solver, self._progress
         if length and length != progress.steered_to:
             solver.set_length(length)
-        with self._posting:
-            progress.iterations = self._saving.iterations = solver.last_iteration
-            progress.discarded, progress.steered_to = solver.last_iteration - solver.length, length
+        progress.iterations = self._saving.iterations = solver.last_iteration
+        progress.discarded, progress.steered_to = solver.last_iteration - solver.length, length
 
     def _park_if_unattended(self, pool: Executor) -> None:
         """Collective, after `CommandGone`. Save the solved state, and give up the nodes.
