@@ -15,8 +15,8 @@ from pathlib import Path
 
 import numpy as np
 
-from nearhit.recon.job.packing import pack
 from nearhit.scans.frames import in_threads
+from nearhit.scans.packing import pack
 from nearhit.scans.volumes import staging, writing
 from nearhit.scans.volumes.coding import Coding
 

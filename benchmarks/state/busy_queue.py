@@ -17,9 +17,9 @@ from pathlib import Path
 
 import nearhit
 from benchmarks.state.standing import Standing
+from nearhit.jobs import file_waits
 from nearhit.jobs.queue import endings
 from nearhit.jobs.records import JobRecords
-from nearhit.recon.job import file_waits
 from tests.recon.jobs import TILT, command, simulate, wait_for
 
 

@@ -26,9 +26,9 @@ def gate(tmp_path_factory):
 # Every process of the job runs this first. Opening a file then waits while `stall` exists.
 STALLER = """
 import os, sys, time
-from nearhit.recon.job import file_waits
+from nearhit.jobs import file_waits
 from nearhit.cli import stuck
-from nearhit.recon.command import background_call
+from nearhit.jobs.client import background_call
 stuck.GRACE = background_call.GRACE = 2
 file_waits.NOTICE_SECONDS, file_waits.LONGEST, file_waits.LOOK = 1, {longest}, 0.1
 

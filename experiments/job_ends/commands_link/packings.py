@@ -13,7 +13,7 @@ import lz4.block
 import numpy as np
 import zstandard
 
-from nearhit.recon.job.packing import pack, unpack
+from nearhit.scans.packing import pack, unpack
 
 
 def planes(values):

@@ -13,7 +13,7 @@ from collections.abc import Callable, Iterator
 from contextlib import contextmanager, suppress
 
 from nearhit.clock import awake
-from nearhit.recon.job import file_waits
+from nearhit.jobs import file_waits
 
 GRACE = 5.0
 """Seconds of a stall after a signal, and beyond the longest wait, in which to end in order."""

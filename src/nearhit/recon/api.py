@@ -20,8 +20,8 @@ from nearhit.cluster.registry.etcd_url import is_url
 from nearhit.cluster.resources import parse_size
 from nearhit.errors import NearhitError, check_recordable
 from nearhit.garbage import uncollected
+from nearhit.jobs.client import background_call
 from nearhit.jobs.records import Progress, Watcher
-from nearhit.recon.command import background_call
 from nearhit.recon.command.begun_work import with_begun_work
 from nearhit.recon.command.caller import Caller
 from nearhit.recon.command.choose_cluster import awaits_hand_off, cluster_for, work_folder

@@ -13,6 +13,7 @@ from nearhit.cluster.handle import Cluster
 from nearhit.cluster.launch.stop_signal import StopSignal
 from nearhit.errors import NearhitError
 from nearhit.jobs.client import reaching
+from nearhit.jobs.client.stall_watch import StallWatch
 from nearhit.jobs.records import Progress, Watcher
 from nearhit.libc import trim_heaps
 from nearhit.questions import OpenQuestions
@@ -27,7 +28,6 @@ from nearhit.recon.command.report_place import check_report
 from nearhit.recon.command.run import Run
 from nearhit.recon.command.same_request import Asked
 from nearhit.recon.command.serving import Relay, ServedScan
-from nearhit.recon.command.stall_watch import StallWatch
 from nearhit.recon.job.initial import given_initial
 from nearhit.recon.job.options import Options
 from nearhit.recon.job.prepared import PreparedJob
@@ -75,7 +75,8 @@ class _Command:
         self._laps.end("imports")
         check_report(source, options)
         found_shifts.check_place(source, options)
-        self._stalls = stack.enter_context(StallWatch(source.path, options, watcher))
+        stalls = StallWatch(source.path, options.out, options.iterations, watcher)
+        self._stalls = stack.enter_context(stalls)
         self._scan = stack.enter_context(open_any(source))
         self._stamp = ScanStamp(self._scan)
         start = stack.enter_context(given_initial(self._scan, options))

@@ -3,7 +3,7 @@
 import threading
 import time
 
-from nearhit.recon.command import background_call
+from nearhit.jobs.client import background_call
 
 
 def test_a_finished_background_call_is_waited_for(monkeypatch):

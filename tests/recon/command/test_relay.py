@@ -10,8 +10,8 @@ from benchmarks.reuse.trials import local_change
 from nearhit import NearhitError
 from nearhit.jobs.worker.commands import Reply
 from nearhit.recon.job.fetched_frames import FetchedFrames
-from nearhit.recon.job.packing import pack, pack_voxels, rounding_step, unpack, unpack_voxels
 from nearhit.scans import open_scan
+from nearhit.scans.packing import pack, pack_voxels, rounding_step, unpack, unpack_voxels
 from nearhit.scans.source import ScanSource
 from tests.recon.jobs import wait_for
 

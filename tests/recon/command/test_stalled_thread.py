@@ -11,8 +11,8 @@ PROGRAM = """
 import os, sys, threading, h5py
 from nearhit import waits
 from nearhit.parallel import parallel_map
-from nearhit.recon.command import background_call
-from nearhit.recon.job import file_waits
+from nearhit.jobs.client import background_call
+from nearhit.jobs import file_waits
 from nearhit.jobs.records import STUCK, Progress
 
 unflushed = h5py.File("open.h5", "w")

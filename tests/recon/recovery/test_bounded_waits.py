@@ -14,10 +14,11 @@ from nearhit.cluster.handle import Cluster
 from nearhit.cluster.registry import base
 from nearhit.cluster.registry.base import RegistryUnavailable
 from nearhit.cluster.registry.rolling import RollingRecord
+from nearhit.jobs import file_waits
+from nearhit.jobs.client import background_call
 from nearhit.jobs.records import Progress
 from nearhit.jobs.worker import saving
-from nearhit.recon.command import background_call
-from nearhit.recon.job import file_waits, parts
+from nearhit.recon.job import parts
 from nearhit.state.errors import DiskFailed
 from nearhit.state.ledger import Ledger
 from nearhit.team.mesh import Mesh, MeshBroken
@@ -36,7 +37,7 @@ try:
 except nearhit.NearhitError as error:
     print(error)
 os.unlink({str(stall)!r})
-from nearhit.recon.job import file_waits
+from nearhit.jobs import file_waits
 print("still watched:", file_waits.threads_in_files(), flush=True)
 os._exit(0)
 """

@@ -14,7 +14,7 @@ from contextlib import suppress
 import pytest
 
 from nearhit import waits
-from nearhit.recon.job import file_waits
+from nearhit.jobs import file_waits
 from tests.recon.jobs import read, start_recon
 
 
@@ -124,7 +124,7 @@ def test_long_work_on_a_file_is_no_stall(monkeypatch):
 # Threads come and go, and each collection closes a file, which lets other threads run.
 CHURN = """
 import gc, os, threading, time
-from nearhit.recon.job import file_waits
+from nearhit.jobs import file_waits
 file_waits.LOOK = 1e-4
 gc.set_threshold(5)
 

@@ -21,6 +21,7 @@ from nearhit.cluster import limits
 from nearhit.cluster.agent import children
 from nearhit.cluster.handle import Cluster
 from nearhit.errors import NearhitError, refusing_other_encodings
+from nearhit.jobs.client import background_call
 from nearhit.jobs.client.stopping import Suspended
 from nearhit.jobs.records import Progress
 from nearhit.libc import trim_heaps
@@ -29,7 +30,6 @@ from nearhit.recon import api
 from nearhit.recon.batch import finished
 from nearhit.recon.batch.messages import Ended, FromLane, Outcome, Ready, Running, Task
 from nearhit.recon.batch.room import room_for
-from nearhit.recon.command import background_call
 from nearhit.recon.command.caller import Caller
 from nearhit.recon.command.finding import Found
 from nearhit.recon.job.modes import check_modes

@@ -14,8 +14,8 @@ from nearhit.cluster.launch.tasks import Ranks
 from nearhit.cluster.registry.base import RegistryUnavailable
 from nearhit.cluster.resources import default_nodes
 from nearhit.errors import NearhitError
+from nearhit.jobs.client.background_call import DiskStalled
 from nearhit.jobs.records import JobRecords
-from nearhit.recon.command.background_call import DiskStalled
 from nearhit.recon.job.options import Options
 from nearhit.recon.job.run_report import RunReport
 from nearhit.state.disks.store import PackStore, runs_in

@@ -19,10 +19,10 @@ from nearhit.errors import NearhitError
 from nearhit.jobs.client import reaching
 from nearhit.libc import keep_freed_arrays
 from nearhit.recon.job.early_frames import Offer
-from nearhit.recon.job.packing import pack
 from nearhit.recon.job.scan_stamp import ScanStamp
 from nearhit.recon.job.synthetic import open_any
 from nearhit.scans.frames import thread_count
+from nearhit.scans.packing import pack
 from nearhit.scans.scan import Scan
 from nearhit.wire import Address
 from nearhit.wire.connection import Connection

@@ -41,15 +41,14 @@ def _is_full(folder: Path) -> bool:
 def _cancel_own_jobs(cluster: Cluster, source: ScanSource, options: Options) -> None:
     """A command that is refused for its scan, options or outputs deletes nothing."""
     # Imported only now, since they would delay the start of the nodes.
-    from nearhit.checks.instrument import corrected
     from nearhit.engine.error_limits import check_tv_weights
     from nearhit.jobs.queue import endings
-    from nearhit.recon.command.make_job import make_job
+    from nearhit.recon.command.new_job import Laps, NewJob
     from nearhit.recon.command.report_place import check_report
     from nearhit.recon.command.same_request import Asked
-    from nearhit.recon.job.identity import identity_of
     from nearhit.recon.job.initial import given_initial
     from nearhit.recon.job.prepared import PreparedJob
+    from nearhit.recon.job.scan_stamp import ScanStamp
     from nearhit.recon.job.synthetic import open_any
     from nearhit.recon.queue import capacity
     from nearhit.scans.volumes.target import check_replaceable
@@ -58,13 +57,8 @@ def _cancel_own_jobs(cluster: Cluster, source: ScanSource, options: Options) -> 
     check_report(source, options)
     with open_any(source) as opened, given_initial(opened, options) as start:
         initial = start[0] if start else None
-        scan = corrected(
-            opened, not options.no_checks, aligns=options.align, tilt=options.lamino_angle
-        )
-        _, spec = make_job(scan.source, scan, options, identity_of(scan, options, initial))
+        spec = NewJob(opened, ScanStamp(opened), options, Laps(0), initial).make()
         spec.check_thickness_is_known()
-        if options.slices:
-            capacity.check_thickness(spec.problem.geometry)
         if options.memory:
             capacity.check_any_team_fits(PreparedJob.expected(spec), options.memory, options.nodes)
         check_tv_weights(spec.survey, spec.problem.tv_weights)

@@ -68,7 +68,7 @@ class NewJob:
     def begin(self) -> None:
         """Make it before it is known to be needed. So a refusal waits too."""
         try:
-            self._spec = self._make()
+            self._spec = self.make()
         except NearhitError as refusal:
             self._refusal = refusal
 
@@ -90,7 +90,7 @@ class NewJob:
     def spec_for(self, nodes: list[Member]) -> JobSpec:
         if self._refusal:
             raise self._refusal
-        self._spec = self._spec or self._make()
+        self._spec = self._spec or self.make()
         return exact_choice.exact_unless_reuse_pays(self._spec, self._options, nodes)
 
     def scan_with(self, corrections: Corrections) -> Scan:
@@ -98,7 +98,8 @@ class NewJob:
         is_alike = (self._screened.source.corrections or Corrections()) == corrections
         return self._screened if is_alike else self._scan.with_corrections(corrections)
 
-    def _make(self) -> JobSpec:
+    def make(self) -> JobSpec:
+        """Screens and surveys the scan."""
         reading = self.early_reading.screening() if self.early_reading else nullcontext(read_here)
         with self._stamp.unchanged(), together() as questions, reading as readers:
             scan = corrected(

@@ -16,10 +16,10 @@ from nearhit.questions import OpenQuestions
 from nearhit.recon.job import relay_messages as asked
 from nearhit.recon.job.findings import Findings
 from nearhit.recon.job.initial import GivenInitial
-from nearhit.recon.job.packing import pack, unpack_voxels
 from nearhit.recon.job.run_report import RunReport
 from nearhit.recon.job.scan_stamp import ScanStamp
 from nearhit.recon.job.spec import JobSpec
+from nearhit.scans.packing import pack, unpack_voxels
 from nearhit.scans.scan import Scan
 from nearhit.scans.volumes import staging, writing
 from nearhit.scans.volumes.spec import VolumeSpec

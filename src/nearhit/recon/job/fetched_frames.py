@@ -9,7 +9,7 @@ import numpy as np
 from nearhit import waits
 from nearhit.jobs.worker.commands import Commands
 from nearhit.recon.job import relay_messages as asked
-from nearhit.recon.job.packing import unpack
+from nearhit.scans.packing import unpack
 
 
 @waits.on(waits.PEER)

@@ -18,9 +18,9 @@ from nearhit.jobs.records import JobRecords, Orders
 from nearhit.jobs.worker.commands import CommandGone, Commands
 from nearhit.jobs.worker.link import Link
 from nearhit.recon.job import relay_messages as asked
-from nearhit.recon.job.packing import pack_voxels
 from nearhit.recon.job.spec import FORMAT, JobSpec
 from nearhit.recon.job.volume_rows import BlockSink
+from nearhit.scans.packing import pack_voxels
 from nearhit.scans.volumes import staging, writing
 from nearhit.scans.volumes.spec import VolumeSpec
 from nearhit.scans.volumes.staging import Draft, WriteForbidden

@@ -18,11 +18,11 @@ from nearhit.recon.job import relay_messages as asked
 from nearhit.recon.job.fetched_frames import FetchedFrames
 from nearhit.recon.job.held_frames import HeldFrames, hand_over, room_for_frames
 from nearhit.recon.job.initial import open_initial
-from nearhit.recon.job.packing import unpack
 from nearhit.recon.job.relay import connections_of
 from nearhit.recon.job.scan_stamp import ScanStamp
 from nearhit.recon.job.spec import Initial, JobSpec
 from nearhit.recon.job.synthetic import open_any
+from nearhit.scans.packing import unpack
 from nearhit.scans.prepare.preparer import Preparer
 from nearhit.scans.prepare.references import References
 from nearhit.scans.scan import Scan

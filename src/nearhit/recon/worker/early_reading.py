@@ -17,11 +17,11 @@ from nearhit.libc import limit_heaps, trim_heaps
 from nearhit.parallel import parallel_map
 from nearhit.recon.job.early_frames import Fetch, Measure, Measured, Offer, Reply
 from nearhit.recon.job.held_frames import HeldFrames, room_for_frames
-from nearhit.recon.job.packing import unpack
 from nearhit.recon.job.scan_stamp import ScanStamp
 from nearhit.recon.job.spec import JobSpec
 from nearhit.recon.job.synthetic import open_any
 from nearhit.recon.start.fresh_memory import touch_ahead
+from nearhit.scans.packing import unpack
 from nearhit.scans.scan import Scan
 from nearhit.wire import WireError
 from nearhit.wire.connection import Connection

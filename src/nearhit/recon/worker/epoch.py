@@ -35,6 +35,7 @@ from nearhit.jobs.queue.attendance import is_attended
 from nearhit.jobs.records import JobRecords
 from nearhit.jobs.worker.cache_claim import claiming
 from nearhit.jobs.worker.epoch import RECOVERABLE, BaseEpoch
+from nearhit.jobs.worker.file_stalls import FileStalls
 from nearhit.jobs.worker.idleness import Idleness
 from nearhit.jobs.worker.saving import Order
 from nearhit.lamino.geometry import Geometry
@@ -63,7 +64,6 @@ from nearhit.recon.start.kept_start import KeptStart
 from nearhit.recon.upgrade.formats import is_of_another_release
 from nearhit.recon.worker import device_errors, kept_parts
 from nearhit.recon.worker.examination import Examination
-from nearhit.recon.worker.file_stalls import FileStalls
 from nearhit.recon.worker.finishing import Finishing
 from nearhit.recon.worker.pace import Pace, leave_out_a_slow_link
 from nearhit.recon.worker.previews import Previews
@@ -98,7 +98,8 @@ class Epoch(BaseEpoch):
         self._examination = Examination(cluster, job, spec, self._findings, team.members, mesh)
         self._previews = Previews(cluster.registry, self._progress, mesh)
         self._pace: Pace | None = None
-        self._stalls = FileStalls(spec, team.members, mesh, self._fail)
+        volume = None if spec.out_on_nodes else spec.volumes[0].path
+        self._stalls = FileStalls(spec.source.path, volume, team.members, mesh, self._fail)
 
     def _run(self) -> None:
         began = time.perf_counter()

@@ -21,13 +21,13 @@ from nearhit.jobs.worker.commands import CommandGone
 from nearhit.jobs.worker.saving import Saving
 from nearhit.lamino.solver.levels import Levels
 from nearhit.recon.job.findings import Findings
-from nearhit.recon.job.packing import rounding_step
 from nearhit.recon.job.prepared import PreparedJob
 from nearhit.recon.job.relay import Files
 from nearhit.recon.job.run_report import RunReport
 from nearhit.recon.worker import device_errors
 from nearhit.recon.worker.misfit import Measured, measure_volumes
 from nearhit.recon.worker.sinks import Doubts, FileSink, Measure, PartsSink, Sink
+from nearhit.scans.packing import rounding_step
 from nearhit.state.records import JobRecord
 from nearhit.team.mesh import Mesh
 

@@ -58,7 +58,8 @@ class Coding(NamedTuple):
     def encode(self, values: np.ndarray) -> np.ndarray:
         if not self.labels:
             return values
-        scaled = (values.astype(np.float64) - self.add_offset) / self.scale_factor
+        scaled = np.subtract(values, self.add_offset, dtype=np.float64)
+        scaled /= self.scale_factor
         return nearest(scaled, self.dtype)
 
     def decode(self, stored: np.ndarray) -> np.ndarray:
@@ -69,5 +70,5 @@ class Coding(NamedTuple):
 
 
 def nearest(values: np.ndarray, dtype: np.dtype) -> np.ndarray:
-    """Floats, rounded to a stored type."""
-    return (np.rint(values) if dtype.kind == "u" else values).astype(dtype, copy=False)
+    """Floats, which it may overwrite, rounded to a stored type."""
+    return (np.rint(values, out=values) if dtype.kind == "u" else values).astype(dtype, copy=False)

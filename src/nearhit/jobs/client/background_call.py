@@ -20,8 +20,8 @@ from typing import Generic, TypeVar
 from nearhit import waits
 from nearhit.clock import awake
 from nearhit.errors import NearhitError
+from nearhit.jobs import file_waits
 from nearhit.jobs.records import STUCK, Progress, Watcher
-from nearhit.recon.job import file_waits
 
 GRACE = 5.0
 """Seconds in which a thread that has been told to end may do so in order."""

@@ -1,13 +1,12 @@
 """Watching the command's own waits for its files."""
 
 import threading
+from typing import Any
 
+from nearhit.jobs import file_waits
 from nearhit.jobs.client.watching import Watch
+from nearhit.jobs.file_waits import Stalled
 from nearhit.jobs.records import STUCK, Progress, Watcher
-from nearhit.recon.job import file_waits
-from nearhit.recon.job.file_waits import Stalled
-from nearhit.recon.job.options import Options
-from nearhit.recon.job.run_report import RunReport
 
 
 class StallWatch:
@@ -16,11 +15,11 @@ class StallWatch:
     Once it follows a job, it stops that job if the wait lasts too long.
     """
 
-    def __init__(self, scan: str, options: Options, watcher: Watcher) -> None:
-        self._paths = {Stalled.SCAN: scan, Stalled.VOLUME: options.out}
-        self._iterations, self._watcher = options.iterations, watcher
+    def __init__(self, scan: str, volume: str, iterations: int, watcher: Watcher) -> None:
+        self._paths = {Stalled.SCAN: scan, Stalled.VOLUME: volume}
+        self._iterations, self._watcher = iterations, watcher
         self._ended = threading.Event()
-        self._watch: Watch[RunReport] | None = None
+        self._watch: Watch[Any] | None = None
 
     def __enter__(self) -> "StallWatch":
         self._thread = file_waits.watch_files(self._ended, self._tell, self._give_up)
@@ -28,11 +27,10 @@ class StallWatch:
 
     def __exit__(self, *_: object) -> None:
         self._ended.set()
-        self._thread.join(
-            file_waits.LOOK
-        )  # or the interpreter's exit could stop it while it holds a lock
+        # Or the interpreter's exit could stop it while it holds a lock.
+        self._thread.join(file_waits.LOOK)
 
-    def follow(self, watch: Watch[RunReport]) -> None:
+    def follow(self, watch: Watch[Any]) -> None:
         self._watch = watch
 
     def _tell(self, which: Stalled) -> None:

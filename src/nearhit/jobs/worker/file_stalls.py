@@ -4,9 +4,8 @@ from collections.abc import Callable
 
 from nearhit.cluster.membership.member import Member
 from nearhit.errors import NearhitError
-from nearhit.recon.job import file_waits
-from nearhit.recon.job.file_waits import Stalled
-from nearhit.recon.job.spec import JobSpec
+from nearhit.jobs import file_waits
+from nearhit.jobs.file_waits import Stalled
 from nearhit.team.mesh import Mesh
 
 _STALLED = "stalled"
@@ -16,9 +15,15 @@ class FileStalls:
     """Watches this worker's use of the job's files while the mesh lasts. `fail` stops the job."""
 
     def __init__(
-        self, spec: JobSpec, team: list[Member], mesh: Mesh, fail: Callable[[Exception], None]
+        self,
+        scan: str,
+        volume: str | None,
+        team: list[Member],
+        mesh: Mesh,
+        fail: Callable[[Exception], None],
     ) -> None:
-        self._spec, self._team, self._mesh = spec, team, mesh
+        """The `volume` is None if each node keeps its own part."""
+        self._scan, self._volume, self._team, self._mesh = scan, volume, team, mesh
         self._stalled = [Stalled.NOTHING] * mesh.size
 
         def give_up(which: Stalled) -> None:
@@ -41,6 +46,6 @@ class FileStalls:
             self._mesh.post(0, (_STALLED, int(which), 0))
 
     def _describe(self, rank: int, which: Stalled) -> tuple[str, str]:
-        spec, node = self._spec, self._team[rank]
-        volume = f"{node.data_dir}/volumes" if spec.out_on_nodes else spec.volumes[0].path
-        return spec.source.path if which is Stalled.SCAN else volume, f"node {node.name}"
+        node = self._team[rank]
+        volume = self._volume or f"{node.data_dir}/volumes"
+        return self._scan if which is Stalled.SCAN else volume, f"node {node.name}"

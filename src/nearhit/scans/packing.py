@@ -12,7 +12,7 @@ import msgspec
 import numpy as np
 import zstandard
 
-from nearhit.recon.job import _byte_planes
+from nearhit.scans import _byte_planes
 from nearhit.scans.volumes.writing import page_aligned
 
 _FEW_MATCHES = zstandard.ZstdCompressionParameters(

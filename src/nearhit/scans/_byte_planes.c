@@ -1,5 +1,5 @@
 /* Lines of integers, each less the line before it, as planes of their first, second, ... bytes. */
-#include "../../lamino/native/native.h"
+#include "../lamino/native/native.h"
 
 /* 128 is added to each byte, so that a small difference's high bytes don't depend on its sign. */
 #define CENTRE 0x8080808080808080u
