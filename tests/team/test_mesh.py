@@ -10,7 +10,8 @@ import pytest
 from nearhit.clock import awake
 from nearhit.jobs.records import Endpoint
 from nearhit.jobs.worker.listener import Listener
-from nearhit.team import silence
+from nearhit.team import silence, tree
+from nearhit.team.groups import GROUPS_VARIABLE
 from nearhit.team.mesh import Mesh, MeshBroken
 from nearhit.team.moving import are_links_fast
 from nearhit.team.scatter import share_long
@@ -21,6 +22,29 @@ from tests.team.ranks import on_each_rank
 def test_a_sum_passes_through_every_level_of_the_tree():
     sums = on_each_rank(12, lambda mesh: mesh.allreduce(np.array([1.0, mesh.rank])).tolist())
     assert sums == [[12, 66]] * 12
+
+
+@pytest.mark.parametrize("size", [1, 2, 9, 64, 65, 1016, 1024])
+def test_the_tree_has_every_rank_once_and_few_branches_leave_a_machine(size):
+    branches = [(rank, child) for rank in range(size) for child in tree.children(rank, size)]
+    assert sorted(branches) == sorted((tree.parent(child), child) for child in range(1, size))
+    assert sum(rank // 8 != child // 8 for rank, child in branches) == (size - 1) // 8
+    assert max(len(tree.neighbours(rank, size)) for rank in range(size)) < 24
+
+
+def test_a_long_message_enters_each_group_once(monkeypatch):
+    monkeypatch.setenv(GROUPS_VARIABLE, "4")
+
+    def task(mesh):
+        assert share_long(mesh, b"" if mesh.rank else b"message", 0).tobytes() == b"message"
+        mesh.barrier()
+        return sum(
+            peer not in mesh.groups.own
+            for peer in mesh.bulk.outboxes
+            if mesh.bulk.outboxes[peer].posted
+        )
+
+    assert sum(on_each_rank(14, task)) == 3
 
 
 @pytest.mark.parametrize("size", [0, 5, 2 << 20, (4 << 20) + 1])

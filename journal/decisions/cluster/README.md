@@ -3,6 +3,7 @@
 | Entry | Summary | Release | Status |
 | --- | --- | --- | --- |
 | [a-registry-for-a-thousand](a-registry-for-a-thousand.md) | A large roster passes from agent to agent, and workers far back in line seldom read the registry | 0.4.0 | stands |
+| [a-thousand-nodes](a-thousand-nodes.md) | The 2048³ job on 1,024 nodes of 128 machines, against 256, and with a machine lost | 0.6.0 | stands |
 | [admitting-jobs](admitting-jobs.md) | Jobs queue for memory and disk | 0.1.0 | stands |
 | [blocks-for-a-thousand](blocks-for-a-thousand.md) | What rows cost a team of 1,000, counted against blocks and cheaper rivals; only grouping by machine was built | 0.6.0 | stands |
 | [encrypted-records](encrypted-records.md) | Between machines the whole stream travels as AES-GCM records, cached results too | 0.4.0 | stands |
