@@ -90,9 +90,12 @@ def time_step(rows, width, z):
                 ring.sent += (columns := array[..., source : source + NEEDED].copy()).nbytes
                 array[..., target : target + NEEDED] = columns
         prox, row = Prox(state, 0.01, 0.9, True), (1, *state.shape[1:])
-        known = {y: prox.trial(y, solve.before, scratch(f"edge{y > 0}", row)) for y in (0, rows - 1)}
+        known = {
+            y: prox.trial(y, solve.before, scratch(f"edge{y > 0}", row)) for y in (0, rows - 1)
+        }
         halos.begin(2e-4)
-        halos.send(BEFORE, known[0]), halos.send(AFTER, known[rows - 1])
+        halos.send(BEFORE, known[0])
+        halos.send(AFTER, known[rows - 1])
         known[rows] = halos.receive(AFTER)
         front = prox.front(halos.receive(BEFORE), known[0], scratch("dual", row), solve.before)
         marks.append(time.process_time())
