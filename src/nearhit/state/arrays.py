@@ -72,8 +72,10 @@ class Dealt:
 
     @staticmethod
     def owners(indices: np.ndarray, nodes: int) -> np.ndarray:
-        """Every node gets even and odd ones in turn."""
-        return (indices + indices // nodes * (nodes % 2 == 0)) % nodes
+        """Every node gets even and odd ones in turn. A round goes to pairs of neighbours, in the
+        order of their reversed bits, so that any part of it is spread evenly over the machines."""
+        order = sorted(range(nodes), key=lambda rank: f"{rank // 2:032b}"[::-1])
+        return np.array(order)[(indices + indices // nodes * (nodes % 2 == 0)) % nodes]
 
     def indices(
         self, shape: Shape, nodes: int, rank: int, shares: Shares | None = None
