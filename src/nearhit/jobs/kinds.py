@@ -98,9 +98,10 @@ class Job(ABC):
     def run_epoch(self, seat: Seat) -> None:
         """Returns once the job is done or suspended. Raises if the epoch ends first."""
 
-    def hold(self, registry: Registry, job: str) -> None:
-        """Stop the job in its record, if workers must not run it as it is stored."""
-        return None
+    def hold(self, registry: Registry, job: str) -> bool:
+        """Whether workers must not run the job as it was read. It is then stopped in its record,
+        unless a command has replaced it meanwhile."""
+        return False
 
     def spoilt_process(self) -> str:
         """After an epoch: why this worker needs a new process, or nothing."""

@@ -103,7 +103,8 @@ class Elector:
             case steps.ReadRegistry(after):
                 self._canvasser.invited.wait(after)
                 self._canvasser.invited.clear()
-                record, beat = self._read_record(), self._beat()
+                record, seats = self._read_record(), self._team.endpoints
+                beat = self._beat() if seats and self._listener.endpoint not in seats else None
                 if record and record.status == "running":
                     self._check_seat()
                 names = [node.name for node in self._candidates()]

@@ -56,13 +56,14 @@ def serve(
     gc.freeze()  # so that collecting an epoch's remains is quick
     cluster.roster.adopt(assignment.roster)
     ledger = Ledger(cluster.registry, job)
-    if ledger.read():
-        load_job(ledger).hold(cluster.registry, job)
-    if not ((found := ledger.read()) and found.status == "running"):
+    stored = (found := ledger.read()) and load_job(ledger, found)
+    if stored and stored.hold(cluster.registry, job):
+        stored = (found := ledger.read()) and load_job(ledger, found)
+    if not (found and stored and found.status == "running"):
         Queue(cluster).advance()
         jobs.switch(cluster, off=[job])  # even if it is off: this node's agent has not heard so
         return
-    ready = head_start(stored := load_job(ledger, found))
+    ready = head_start(stored)
     listener = Listener(assignment.host, node.agent[0], cluster.secret)
     job_records = JobRecords(cluster.registry, job)
     elector = Elector(cluster, job, node.name, listener, stored, found.run)

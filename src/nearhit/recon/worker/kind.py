@@ -10,7 +10,7 @@ from nearhit.cluster.registry.base import Registry
 from nearhit.jobs.kinds import Job, Seat, Sizing
 from nearhit.recon.job.findings import prepared_job
 from nearhit.recon.job.options import MOST_ITERATIONS
-from nearhit.recon.job.spec import JobSpec
+from nearhit.recon.job.spec import FORMAT, JobSpec
 from nearhit.recon.queue import drafts, lost_finish, lost_runs
 from nearhit.recon.queue.capacity import JobSizing
 from nearhit.recon.upgrade import formats
@@ -37,8 +37,10 @@ class Reconstruction(Job):
 
         Epoch(seat, self.spec).run()
 
-    def hold(self, registry: Registry, job: str) -> None:
-        formats.hold(registry, job)
+    def hold(self, registry: Registry, job: str) -> bool:
+        if is_outdated := self.spec.format != FORMAT:
+            formats.hold(registry, job)
+        return is_outdated
 
     def spoilt_process(self) -> str:
         return DeviceFailed.first

@@ -6,10 +6,10 @@ from contextlib import suppress
 
 from nearhit import waits
 from nearhit.cluster.handle import Cluster, Member
-from nearhit.parallel import parallel_map
+from nearhit.cluster.membership.control import for_each
 from nearhit.state.disks import protocol
 from nearhit.state.disks.freeing import freed_later
-from nearhit.state.disks.peers import CONNECT_SECONDS, FAN_OUT, Peers
+from nearhit.state.disks.peers import CONNECT_SECONDS, Peers
 from nearhit.state.disks.store import shared_stores
 from nearhit.state.errors import StateLost
 from nearhit.state.ledger import Ledger, may_delete
@@ -58,7 +58,7 @@ def free_space(cluster: Cluster, members: list[Member]) -> list[tuple[Member, pr
             return peers.call(disk_of(member), protocol.Measure(), CONNECT_SECONDS).space
         return None
 
-    answers = zip(members, parallel_map(ask, members, FAN_OUT), strict=True)
+    answers = zip(members, for_each(members, ask), strict=True)
     return [(member, space) for member, space in answers if space]
 
 
