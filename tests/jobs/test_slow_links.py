@@ -50,6 +50,11 @@ def test_the_nodes_behind_one_slow_link_go_together():
     assert (sorted(found.ranks), found.should_go) == ([8, 9, 10, 11], True)
 
 
+def test_losses_on_many_links_that_delay_nothing_name_none():
+    lost = 0.03 * (np.arange(1024) % 7 == 0)
+    assert not verdicts([(1.5, 0.8, np.full(1024, 0.2), lost)] * 9)
+
+
 def test_near_the_end_it_is_named_but_stays():
     assert [each.should_go for each in verdicts(with_delays([1] * 4), left=8)] == [False]
 

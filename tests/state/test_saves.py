@@ -21,6 +21,7 @@ from nearhit.state.saves.hand_off import hand_off
 from nearhit.state.saves.saver import Saver
 from nearhit.state.saves.staging import Snapshots
 from nearhit.state.saves.upkeep import available, discard
+from nearhit.wire import WireTimeout
 from tests.state.rig import JOB, rows_at
 
 
@@ -290,6 +291,30 @@ def test_loading_uses_both_holders_but_not_one_that_has_left_the_team(make_rig, 
         saver.load(manifest, loaded := {"large": np.zeros(3 << 20, np.int32)})
         np.testing.assert_equal(loaded, tiles)
         assert asked == holders
+
+
+def test_a_load_asks_its_own_machine_first_and_a_late_holder_again_before_all_disks(
+    make_rig, monkeypatch
+):
+    rig, asked, session = make_rig("aabb"), [], Peers.session
+    first, second, *_ = rig.new_epoch()
+    tiles = {"large": np.arange(3 << 20, dtype=np.int32)}
+    manifest = first.commit(1, first.secure(first.stage(1, tiles, None)), b"")
+    holders, late = set(manifest.tiles[0].holders), set()
+
+    def open_session(self, disk):
+        asked.append(disk.node)
+        if disk.node in late:
+            late.remove(disk.node)
+            raise WireTimeout("nothing moved")
+        return session(self, disk)
+
+    monkeypatch.setattr(Peers, "session", open_session)
+    for expected in {"n0"}, holders:
+        second.load(manifest, loaded := {"large": np.zeros(3 << 20, np.int32)})
+        np.testing.assert_equal(loaded, tiles)
+        assert set(asked) == expected
+        late |= holders
 
 
 def test_links_between_other_nodes_than_the_leader_do_not_count_as_saved(make_rig):

@@ -81,7 +81,8 @@ class SlowLinks:
         later = transit[ranks].max() - np.delete(transit, ranks).max()
         usual = float(min(max(now - later, work, 0.05 * now), now))
         delay, saved = float(now) - usual, left * (now - usual * nodes / (nodes - len(ranks)))
-        if not (lossy or delay >= _LEAST_SHARE * now):
+        # A large team's own bursts make many links lose packets, other ones each time.
+        if not (len(lossy) == 1 or delay >= _LEAST_SHARE * now):
             return None
         repays = delay >= _LEAST_SHARE * now and saved > _REGROUPING * usual + _REGROUPING_SECONDS
         return SlowLink(ranks, delay, usual, float(lost[ranks[0]]) * bool(lossy), bool(repays))

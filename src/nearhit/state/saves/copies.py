@@ -85,7 +85,10 @@ class Copies:
         return [contents.describe() for contents in unheld if contents.pack not in shared]
 
     def gatherer(
-        self, contents: PackContents, in_order: Callable[[list[Disk]], list[Disk]] = list
+        self,
+        contents: PackContents,
+        in_order: Callable[[list[Disk]], list[Disk]] = list,
+        may_search: Callable[[], bool] = lambda: True,
     ) -> Gatherer:
         """This disk, the first holders, shared folders, and only then a search of every disk."""
 
@@ -95,7 +98,7 @@ class Copies:
             first = [d for d in self._placement.disks if d.node in contents.tiles[0].holders]
             yield from in_order(first)
             yield from shared_stores(self._folder, self._peers.run)
-            yield from self.holders(contents.pack)
+            yield from self.holders(contents.pack) if may_search() else ()
 
         return Gatherer(self._peers, contents.pack, sources())
 

@@ -1,9 +1,11 @@
 """Filling a node's arrays from a save, from its own disk and from all other holders at once."""
 
+import logging
 import threading
 import time
 from collections import Counter
 from collections.abc import Callable, Collection, Mapping
+from itertools import count
 from typing import NamedTuple, TypeVar
 
 import numpy as np
@@ -19,10 +21,13 @@ from nearhit.state.records import PackContents, Saved, Tile, by_pack
 from nearhit.state.saves.copies import Copies
 from nearhit.state.saves.staging import Arrays
 
+log = logging.getLogger(__name__)
+
 PATIENCE = 60.0
 """How long holders that are up may fail to answer. All nodes call them at once after a failure."""
 _BLOCKS_A_TASK = 4
 _RETRY_SECONDS = 0.25
+_SLOW_SECONDS = 5.0
 Result = TypeVar("Result")
 
 
@@ -38,11 +43,12 @@ class Loading:
 
     Each task asks the holder that has fewest tasks under way, so a fast link carries more than a
     slow one. A holder that has been late comes after the others. So does one outside the `team`,
-    which may be a lost machine that has yet to be marked down.
+    which may be a lost machine that has yet to be marked down. One on this `host` needs no link.
     """
 
-    def __init__(self, copies: Callable[[bool], Copies], team: Collection[str]) -> None:
-        self._fresh_copies, self._copies, self._team = copies, copies(False), team
+    def __init__(self, copies: Callable[[bool], Copies], team: Collection[str], host: str) -> None:
+        self._fresh_copies, self._copies = copies, copies(False)
+        self._team, self._host = team, host
         self._busy, self._late = Counter[str](), Counter[str]()
         self._lock, self._local = threading.Lock(), threading.local()
 
@@ -66,8 +72,9 @@ class Loading:
         return self._patiently(lambda: self._copies.stored_manifest(saved))
 
     def _problem_of(self, task: _Task) -> str | None:
+        tries = count()
         try:
-            self._patiently(lambda: self._read(task))
+            self._patiently(lambda: self._read(task, is_first_try=not next(tries)))
         except StateLost as error:
             return f"{task.contents.describe()}: {error}"
         return None
@@ -83,9 +90,13 @@ class Loading:
             time.sleep(_RETRY_SECONDS)
             self._copies = self._fresh_copies(True)
 
-    def _read(self, task: _Task) -> None:
-        """Takes the blocks that it has read out of the task."""
+    def _read(self, task: _Task, is_first_try: bool) -> None:
+        """Takes the blocks that it has read out of the task.
+
+        A late holder gets a second try before every disk of the cluster is asked.
+        """
         asked: list[str] = []
+        began = awake()
 
         def in_order(holders: list[Disk]) -> list[Disk]:
             with self._lock:
@@ -94,8 +105,11 @@ class Loading:
                 self._busy.update(asked)
             return holders
 
+        def may_search() -> bool:
+            return not (is_first_try and gatherer.late)
+
         buffer = self._local.buffer = getattr(self._local, "buffer", None) or aligned_buffer()
-        with self._copies.gatherer(task.contents, in_order) as gatherer:
+        with self._copies.gatherer(task.contents, in_order, may_search) as gatherer:
             try:
                 while task.blocks:
                     task.arrays.copy(
@@ -106,6 +120,11 @@ class Loading:
                 with self._lock:
                     self._busy.subtract(asked)
                     self._late.update(gatherer.late)
+                if (seconds := awake() - began) > _SLOW_SECONDS:
+                    log.warning(
+                        "a read from %s took %.0f s; late: %s", asked, seconds, [*gatherer.late]
+                    )
 
-    def _rank(self, disk: Disk) -> tuple[int, bool, int]:
-        return self._late[disk.node], disk.node not in self._team, self._busy[disk.node]
+    def _rank(self, disk: Disk) -> tuple[int, bool, bool, int]:
+        node = disk.node
+        return self._late[node], node not in self._team, disk.host != self._host, self._busy[node]

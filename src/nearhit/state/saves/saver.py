@@ -302,7 +302,7 @@ class Saver:
 
     def read_manifest(self, record: JobRecord) -> bytes:
         """As it is stored, for one node to pass to the others' `open_saved`."""
-        return Loading(self._copies, self._team).stored_manifest(_last_save(record))
+        return Loading(self._copies, self._team, self._me.host).stored_manifest(_last_save(record))
 
     def open_saved(self, record: JobRecord, stored: bytes = b"") -> Manifest:
         """The manifest is read from a disk unless `stored` is an intact copy."""
@@ -323,7 +323,7 @@ class Saver:
         readers = _READERS_A_CORE * cores
         if self._snapshots.limit >= _READERS * BLOCK_SIZE:  # that memory is not in use yet
             readers = max(readers, _READERS)
-        loading = Loading(self._copies, self._team)
+        loading = Loading(self._copies, self._team, self._me.host)
         if missing := loading.run([tiles[name] for name in targets], targets, self._pager, readers):
             raise lost(manifest.iteration, missing)
         self._reached("recover.loaded", manifest.iteration)
