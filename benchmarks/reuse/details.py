@@ -8,9 +8,7 @@ Fails if a solve drifts by over 1%, gets the closing error, or changes the contr
 two by two values by over 10% of the detail.
 """
 
-import argparse
 import logging
-import sys
 from collections.abc import Callable
 from contextlib import ExitStack
 from typing import Any, NamedTuple
@@ -20,8 +18,7 @@ from scipy import fft
 from scipy.ndimage import gaussian_filter, uniform_filter
 
 import nearhit
-from benchmarks.reuse.light_parts import SOLVERS, Apply, iterate
-from benchmarks.reuse.trials import on_each_core
+from benchmarks.reuse.light_parts import SOLVERS, Apply, campaign, iterate
 from nearhit.cache.client import Cache
 from nearhit.scans.volumes.drift import CONTRAST_LIMIT, DRIFT_LIMIT
 
@@ -207,24 +204,10 @@ def measure(setting: Setting) -> Outcome:
 
 
 def main() -> None:
-    parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("--solves", type=int, default=1000)
-    parser.add_argument("--seed", type=int, default=0, help="of the first solve")
-    options = parser.parse_args()
-    settings = [Setting.drawn(options.seed + i) for i in range(options.solves)]
-    groups: dict[tuple[str, bool], list[Outcome]] = {}
-    for setting, outcome in zip(settings, on_each_core(measure, settings), strict=True):
-        groups.setdefault((setting.solver, setting.ratio > 100), []).append(outcome)
-        if not outcome.on_course:
-            print(f"OFF COURSE {setting}: {outcome}")
-    print("| Solver | Times lighter | Solves | Off course | Hits | Worst drift | Worst contrast |")
-    print("|---|---|---|---|---|---|---|")
-    for (solver, is_lighter), outcomes in sorted(groups.items()):
-        hits, drift, contrast, _ = np.transpose(outcomes)
-        counts = f"{len(outcomes)} | {sum(not each.on_course for each in outcomes)}"
-        figures = f"{hits.mean():.0%} | {drift.max():.2%} | {contrast.max():.1%}"
-        print(f"| {solver} | {'100–1,000' if is_lighter else '10–100'} | {counts} | {figures} |")
-    sys.exit(not all(each.on_course for outcomes in groups.values() for each in outcomes))
+    def kind_of(setting: Setting) -> str:
+        return "100–1,000" if setting.ratio > 100 else "10–100"
+
+    campaign(__doc__, 1000, Setting.drawn, measure, kind_of, ("Times lighter", "Worst contrast"))
 
 
 if __name__ == "__main__":

@@ -3,7 +3,8 @@
     python -m benchmarks.reuse.faint_features [--scans 36] [--seed 100] [--grid 320] [--command]
 
 It draws so many scans of each of `scan_families.FAINT_FAMILIES`, with TV weights 1 and 3 and 40 to
-200 iterations. Each is solved in this process: exactly, and with misses stacked and streamed.
+200 iterations. Each is solved in this process: exactly, and as a default job is on one machine and
+between machines. Such a job is exact at a weight of 3, so `--tv 1` tries the cache on all scans.
 With `--command`, `nearhit recon` solves it on one machine, over sockets and under `--memory`, and
 every other pair of scans as a `--region`. Fails if a scan is off course.
 """
@@ -15,8 +16,11 @@ from dataclasses import replace
 import numpy as np
 
 from benchmarks.reuse.jobs import through_recon
+from benchmarks.reuse.one_node import one_node
 from benchmarks.reuse.scan_families import FAINT_FAMILIES, draw
 from benchmarks.reuse.trials import Case, Outcome, Trial, on_each_core
+from nearhit.engine.error_limits import default_tolerance
+from nearhit.engine.payoff import Route, chosen
 from nearhit.scans.volumes.drift import CONTRAST_LIMIT
 
 _THICKNESSES = (0.075, 0.1, 0.15)  # of the grid's width
@@ -29,7 +33,16 @@ def case_of(family: str, grid: int, seed: int) -> Case:
 
 
 def in_process(case: Case) -> list[Outcome]:
-    return Trial(case).on_both_routes()
+    trial, outcomes = Trial(case), []
+    asked = trial.problem(default_tolerance(case.iterations))
+    for route in Route.NEAR, Route.LINKS:
+        problem = chosen(asked, trial.survey, is_asked_for=False, route=route)
+        volume, hits = trial.exact, 0.0
+        if problem.tolerance is not None:
+            with one_node(problem, trial.survey, trial.data_term, route is Route.LINKS) as engine:
+                hits, volume = engine.run().hit_rate, trial.output(engine.backend.volumes[0])
+        outcomes.append(trial.judge(volume, hits, seconds=0))
+    return outcomes
 
 
 def by_command(case: Case) -> list[Outcome]:
@@ -51,13 +64,14 @@ def main() -> None:
     parser.add_argument("--seed", type=int, default=100, help="of each family's first scan")
     parser.add_argument("--grid", type=int, default=320)
     parser.add_argument("--tilt", type=float, help="in place of the drawn 15 to 40 degrees")
+    parser.add_argument("--tv", type=float, help="in place of the drawn weight")
     parser.add_argument("--command", action="store_true")
     parser.add_argument("--at-once", type=int, help="scans; by default one for each core")
     options = parser.parse_args()
     seeds = range(options.seed, options.seed + options.scans)
     scans = [(f, case_of(f, options.grid, seed)) for seed in seeds for f in FAINT_FAMILIES]
-    if options.tilt is not None:
-        scans = [(family, replace(case, tilt=options.tilt)) for family, case in scans]
+    given = {name: value for name in ("tilt", "tv") if (value := vars(options)[name]) is not None}
+    scans = [(family, replace(case, **given)) for family, case in scans]
     measure = by_command if options.command else in_process
     results = on_each_core(measure, [case for _, case in scans], options.at_once)
     found: dict[str, list[list[Outcome]]] = {}

@@ -259,25 +259,40 @@ def measure(setting: Setting) -> Outcome:
     return Solve(setting).outcome()
 
 
-def main() -> None:
-    parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("--solves", type=int, default=2000)
+def campaign(
+    description: str,
+    solves: int,
+    draw: Callable[[int], Any],
+    solve: Callable[[Any], Any],
+    kind_of: Callable[[Any], str],
+    headings: tuple[str, str],
+) -> None:
+    """A benchmark's `main`. The `headings` name the kinds, and an outcome's third value."""
+    parser = argparse.ArgumentParser(description=description)
+    parser.add_argument("--solves", type=int, default=solves)
     parser.add_argument("--seed", type=int, default=0, help="of the first solve")
     options = parser.parse_args()
-    settings = [Setting.drawn(options.seed + i) for i in range(options.solves)]
-    groups: dict[tuple[str, bool], list[Outcome]] = {}
-    for setting, outcome in zip(settings, on_each_core(measure, settings), strict=True):
-        groups.setdefault((setting.solver, setting.part != "none"), []).append(outcome)
+    settings = [draw(options.seed + i) for i in range(options.solves)]
+    groups: dict[tuple[str, str], list[Any]] = {}
+    for setting, outcome in zip(settings, on_each_core(solve, settings), strict=True):
+        groups.setdefault((setting.solver, kind_of(setting)), []).append(outcome)
         if not outcome.on_course:
             print(f"OFF COURSE {setting}: {outcome}")
-    print("| Solver | Light part | Solves | Off course | Hits | Worst drift | Over the part |")
+    print("| Solver | {} | Solves | Off course | Hits | Worst drift | {} |".format(*headings))
     print("|---|---|---|---|---|---|---|")
-    for (solver, has_part), outcomes in sorted(groups.items()):
-        hits, drift, inside, _ = np.transpose(outcomes)
+    for (solver, kind), outcomes in sorted(groups.items()):
+        hits, drift, third, _ = np.transpose(outcomes)
         counts = f"{len(outcomes)} | {sum(not each.on_course for each in outcomes)}"
-        figures = f"{hits.mean():.0%} | {drift.max():.2%} | {inside.max():.2%}"
-        print(f"| {solver} | {'yes' if has_part else 'no'} | {counts} | {figures} |")
+        figures = f"{hits.mean():.0%} | {drift.max():.2%} | {third.max():.2%}"
+        print(f"| {solver} | {kind} | {counts} | {figures} |")
     sys.exit(not all(each.on_course for outcomes in groups.values() for each in outcomes))
+
+
+def main() -> None:
+    def kind_of(setting: Setting) -> str:
+        return "no" if setting.part == "none" else "yes"
+
+    campaign(__doc__, 2000, Setting.drawn, measure, kind_of, ("Light part", "Over the part"))
 
 
 if __name__ == "__main__":

@@ -45,7 +45,8 @@ from nearhit.team.trip import Layout, Waves
 
 _LEAST_MESSAGE = 128 << 10
 _SMALL_BITS = 8
-"""Answers that fit so many are convolved in 16 bits, which loses less than floats do of a plane."""
+_SMALL_FROM_MOMENTUM = 0.8
+"""Such answers are convolved in 16 bits, which loses less than floats do of a whole plane."""
 
 Lines = Callable[[slice], Any]
 """Gives some rows of the input as the z transform takes them."""
@@ -346,7 +347,8 @@ class NearMisses(Misses):
         operator, entries, (kernel, *owing) = self._node.operator, self._entries, tables
         with suppress(IndexError):
             self.when_busy.pop()()
-        is_small = self._bits.answers <= _SMALL_BITS
+        is_small = self._bits.answers <= _SMALL_BITS and not self.plan.fresh
+        is_small &= self._turn.momenta.now >= _SMALL_FROM_MOMENTUM
 
         def convolve(difference: Port, reply: Port) -> None:
             operator.convolve(kernel, (difference, reply), self._node.pool, is_small)

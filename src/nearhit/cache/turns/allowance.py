@@ -18,7 +18,7 @@ _SHARE_OF_STEP = 0.11
 _SHARE_OF_DETAIL = 0.0028
 _BLIND = 0.5  # a factor on those
 _USUAL_LENGTH = 80  # iterations; a shorter solve counts as the end of one so long
-_SCHEDULE = (0, 10, 25, 50, 72), (2.2, 2.7, 2.4, 0.3, -1.2)
+_SCHEDULE = (2, 3, 5, 10, 25, 50, 72), (4.2, 3.3, 2.8, 2.7, 2.4, 0.3, -1.2)
 """Its iterations, and the octaves by which their errors may be larger. Early ones fade."""
 _IN_LONGER_SOLVES = 2
 """The power of the iteration by which they shrink after those, as momentum carries them further."""
