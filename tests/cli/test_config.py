@@ -116,6 +116,7 @@ def test_cache_off_and_no_cache_are_one_request_and_give_way_to_each_other(asked
         ),
         ("reconstruction-type = 'fbp'", "--tv-weight 2"),
         ("save-format = 'tiff'", "--out v.h5"),
+        ("compress = true", "--out v.tiff"),
         ("dark-path = 'none'", "--dark-file-name d.h5"),
         ("dark-file-name = 'd.h5'", "--dark-path none"),
         ("cluster = 'c'\nout-on-nodes = true", "--memory 1G"),

@@ -39,6 +39,10 @@ An epoch with the same one renames the draft to be its own, and skips the commit
 | What if the command changes between a band's blocks and its commit? | The commit lists its blocks, and a command that has not written them all ignores it. Before, the node just wrote them again, which a later epoch can't know to do |
 | Drafts that the nodes write themselves? | They are begun anew. An NFS client can go on using a folder's old name, and such writing is quick |
 
+A cached job kept nothing at first, since it saved its last iteration only if the writing dragged on. But while a command takes the rows, the nodes' cores and links are idle.
+So that save now begins as soon as the misfit is measured, and nothing waits for it. A loss before it is committed still repeats the iterations since the last save, and every row.
+So does one in a job whose nodes lack the memory to stage that save, or are still busy with the one before.
+
 We also tried to write while the levels are still being fitted, and again if they turn out to be needed. That would gain about a second on the slab.
 It was dropped before it was built: a request that a node has given up may be served later, which is harmless only while every write of a block has the same values.
 

@@ -16,6 +16,7 @@
 | [rounding-the-volume-for-the-link](rounding-the-volume-for-the-link.md) | A cached job's rows cross the command's link in 15 bits a voxel in place of 23, rounded to a few millionths of its high density | 0.6.0 | stands |
 | [screening-with-idle-nodes](screening-with-idle-nodes.md) | Workers that stand by measure a large scan for the command's screening, or are sent its frames meanwhile, and the command waits for none of them | 0.4.0 | stands |
 | [set-up-between-machines](set-up-between-machines.md) | Overlap the set-up's work with its sending | 0.1.0 | stands |
+| [smaller-volumes](smaller-volumes.md) | Sixteen-bit voxels get their scale from the finished volume's range, and a whole draft is compressed before it takes its name | 0.6.0 | stands |
 | [solving-on-a-guess](solving-on-a-guess.md) | Start to solve while the scan is examined, and smaller savings | 0.1.0 | Replaced: The guess, by [one-path](../iteration/one-path.md) |
 | [steering](steering.md) | A job's length is a durable request that its leader votes in, and a cached solve that is cut short goes on for 12 iterations as a short solve | 0.6.0 | stands |
 | [the-checks-own-loops](the-checks-own-loops.md) | Screening's pass and the small solves are native, in place of overlapping them with other work | 0.4.0 | stands |

@@ -54,7 +54,7 @@ We measured before taking step 2, and it would make no job quicker.
 | The slab on 16 machines, of which only the command sees the scan | The command screens and surveys in 4.6 s, and the nodes examine in 3.4, both while the frames cross its link for 12 s | The screening needs every frame, so it could end only after those 12 s, and the examination would follow it |
 | A large scan that the nodes see | They already measure their own frames, and the command judges | The same |
 | One machine of 32 cores, 512²×128 | Screening takes 0.8 s, the survey 0.3 and the examination 0.8. On four cores they take about as long, since each is a chain of short steps | The same chain, begun 0.2 s later, after an election |
-| A recipe of 2048³ on 64 machines | The command makes about 80 frames and 48 flats and darks, for 24 s | The nodes would make them at once. But no real scan has that cost |
+| A recipe of 2048³ on 64 machines | The command made about 80 frames and 48 flats and darks, for 24 s. It no longer looks for fringes in a recipe that asks for none, which halves that: 26 core-seconds in place of 48 | The nodes would make them at once. But no real scan has that cost |
 
 So the idle nodes were given [other work](touching-memory-ahead.md) for that time. The command is needed until the scan has been read in any case, unless the nodes see it.
 

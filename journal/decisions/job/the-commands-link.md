@@ -117,3 +117,20 @@ threads take turns to read what is in memory (`RWF_NOWAIT`) and wait together fo
 Summing the flats in bands on all cores was slower, 0.33 s against 0.22. A recipe's start is the making
 of 40 flats and darks and 16 frames for the survey, over 20 s of processor time. Only the nodes could
 do that sooner, and the job's id and size depend on the survey.
+
+## The command's cores and disk on real machines
+
+In two runs of the slab on 16 machines, writing took 24 and 26 s, with the nodes idle.
+
+**A wrong guess.** Rows had just been cut into four bands, each of which waited for a sync of its own, and those took turns. So commits now run beside the sending, and all that wait share one sync.
+But a profile showed the disk itself: it took 630 MB/s for 8 s, 300 for 10 s, and next to nothing for the last 10. The command's threads were in `pwrite`, and its cores half idle.
+
+The differences and planes of bytes are now made in C, and from the line before, which vectors can do. Frames are predicted from three pixels of that line. Blocks travel as `[z, y, x]`, and are written from where they were unpacked.
+
+| Nanoseconds a value, on one core of AMD Zen 5 | NumPy | C |
+|---|---|---|
+| Packing a frame of 2048×1182, and its bits a pixel | 2.9, 11.95 | 1.6, 11.68 |
+| Unpacking it | 2.4 | 0.7 |
+| Unpacking rounded voxels | 4.3 | 1.0 |
+
+A command that takes 2048²×128 voxels now uses 2.2 to 3.2 core-seconds in place of 4.0 to 5.2. Rice's code with a parameter for each 16 to 128 values would have saved no bits: 13.8 to 14.3 a voxel, against 13.9.

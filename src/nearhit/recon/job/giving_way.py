@@ -46,5 +46,7 @@ def displaced(typed: Given, file: Given) -> set[str]:
         names.add("angle_units")  # a step is in degrees, whatever the scan's own angles are in
     if named_format(str(typed.get("out", ""))):
         names.add("save_format")
+    if "tiff" in (typed.get("save_format"), named_format(str(typed.get("out", "")))):
+        names.add("compress")
     kept = {name: value for name, value in file.items() if name not in names}
     return names.union(clashing(typed, kept))
