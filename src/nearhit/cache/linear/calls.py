@@ -314,19 +314,19 @@ class Calls:
         result_key, size = self._context.sketch.of(y)
         key = place.path[0] + np.float32(call.lead) * place.path[1] if call.lead else place.path[0]
         moved = change = 0.0
-        if old and place.result_key is not None and size < math.inf:
+        follows_on = old or (self._reaction.is_opening and len(place.path) > 1)
+        if follows_on and place.result_key is not None and size < math.inf:
             place.jump = jump = result_key - place.result_key
-            (moved, _), (_, change) = _vectors.gram([key - old.key, jump])
-            if (last := self._last_result(old)) is not None:
+            (moved, _), (_, change) = _vectors.gram([key - old.key if old else place.path[1], jump])
+            if (last := self._last_result(old) if old else None) is not None:
                 peak = _vectors.peak(as_floats(y), as_floats(last))
             del last
         else:  # a linear function gives zero for zero
             place.jump, moved, change = None, _vectors.gram([key])[0][0], size * size
         if old:
             self._store.supersede(old)
-        place.result_key = None
-        if size < math.inf:
-            place.result_key = result_key
+        place.result_key = result_key if size < math.inf else None
+        if size < math.inf and not self._reaction.is_early:
             place.result = self._entries.put(place.scope, key, y, Metadata(y.dtype.str, y.shape))
         call.spent += time.monotonic() - began
         return [seconds, call.x.nbytes, moved, change, _as_term(peak / self._lives.detail)]
@@ -387,7 +387,7 @@ class Calls:
     def _has_hope(self, place: Place, now: int, seen: Seen, scale: float) -> bool | None:
         """Whether the location may soon hit, if its last calls show that."""
         course, lives = place.course, self._lives
-        if not math.isfinite(seen.step + course.peak):
+        if seen.step == math.inf or not (self._reaction.is_early or course.peak < math.inf):
             return None
         if seen.step > seen.norm:
             return False
@@ -395,6 +395,8 @@ class Calls:
             return True
         if lives.is_stiff(course) or math.inf > seen.bend > seen.step:
             return False
+        if self._reaction.is_early:
+            return None
         may_hold = not lives.has_momentum or lives.settling.may_open(now)
         return may_hold and lives.load(course, now, seen, scale, 2) <= _FAR
 

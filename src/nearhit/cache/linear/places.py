@@ -16,6 +16,7 @@ from nearhit.cache.turns.lives import LONGEST, Course, Hindrance
 _PLACE = 24 << 10  # bytes of keys and records that one takes
 _GRACE = 0.02  # seconds: a loss too small to step aside for
 _LOSS_SHARE = 0.015  # of the compute time, that trials may lose
+_OVERDRAFTS = 0.5, 2.0  # of the advance, that trials may go on with: or if most are near a hit
 _FIRST_COST = 1e-4  # seconds for a call on trial, until they are measured
 _FIRST_RATE = 1e9  # and its bytes a second
 _KEYS = 2.0  # times the expected cost of a miss, of which a key is about a fifteenth
@@ -76,6 +77,7 @@ class Places:
         self._followed = self._bypassed = 0  # in this call of the solver's
         self._is_aside = False
         self._is_hopeless = False  # whether the last trials have all been far from a hit
+        self._overdraft = _OVERDRAFTS[0]
         self._hopes: list[bool | None] = []
         self._resume = self._calls = 0  # of the solver: before which nothing is tried, and so far
 
@@ -107,7 +109,7 @@ class Places:
         elif now < max(schedule.resume, self._resume):
             follows = False
         elif place.followed == now - 1 or (may_have_moved and not self._is_hopeless):
-            follows = balance > -self._budget.advance / 2
+            follows = balance > -self._overdraft * self._budget.advance
         elif self._is_hopeless and (now > self._resume or not self._is_scout(place, now)):
             follows = False
         else:  # a first call shows what the function takes, and may also make its plans
@@ -145,6 +147,7 @@ class Places:
         self._budget.next_round()
         hopes, self._hopes, self._calls = self._hopes, [], self._calls + 1
         self._is_hopeless &= not any(hopes)
+        self._overdraft = _OVERDRAFTS[2 * hopes.count(True) > len(hopes)]
         is_idle = self._is_hopeless and not hopes and now >= self._resume
         tried = len(hopes) if self._is_hopeless else len(self.known)
         if is_idle or (not any(hopes) and 3 * hopes.count(False) > tried):

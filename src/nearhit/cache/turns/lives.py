@@ -182,7 +182,7 @@ class Lives:
 
     def hindrance(self, course: Course, now: int, seen: Seen, scale: float) -> Hindrance | None:
         """What has kept a miss from a longer life, if that is known."""
-        if not (math.isfinite(seen.step + course.peak) and self.radius(scale) > 0):
+        if not (math.isfinite(seen.step) and self.radius(scale) > 0):
             return None
         if seen.step > 2 * self.radius(scale) or course.longest == 1:
             return "the inputs jump or ring, as if each were a fresh direction", 0
@@ -194,6 +194,8 @@ class Lives:
         if why := self.has_momentum and self.settling.hindrance(now):
             doubt = "the inputs move as under momentum, or under a longer step: "
             return (why if self.momentum else doubt + why), 0
+        if course.peak == math.inf:
+            return None
         haste = self.haste(seen) if seen.speed < math.inf else 0
         excess = max(self.load(course, now, seen, scale, 2), haste)
         return (

@@ -20,6 +20,7 @@ _FALSE_STEP = 2.0  # times the declared one
 _LASTING = 1.3  # the first factor over the second, in a solver with momentum
 _WITNESSES = 4  # calls that must have shown a reaction, since ADMM's outer step can mimic one
 _OPENING = 8  # calls whose bends must show that the solver has no momentum
+_PREPARING = 3  # calls in which a location stores what its first life needs
 _WINDOW = 5  # of those, at either end, whose mean counts
 _MOST_MOMENTUM = 0.15  # a step that is longer than declared adds its excess to the fit
 
@@ -38,6 +39,11 @@ class Reaction:
     def is_opening(self) -> bool:
         """Whether bends are still wanted, to show that the solver has no momentum."""
         return self._lives.is_damped is None and not self._lives.momentum
+
+    @property
+    def is_early(self) -> bool:
+        """Whether lives are so many calls away that keys will do, and results need no storing."""
+        return self.is_opening and len(self._momenta) < _OPENING - _PREPARING
 
     @property
     def _calls(self) -> float:
