@@ -48,7 +48,7 @@ the `release` that first held the entry and, if something has taken its place, `
 | Topic | Entries |
 | --- | --- |
 | [Bugs of reuse in `recon`](bugs/reuse/README.md) | 24 |
-| [Bugs of the cache in users' solvers](bugs/own-solver/README.md) | 89 |
+| [Bugs of the cache in users' solvers](bugs/own-solver/README.md) | 90 |
 | [Bugs of the cache across nodes](bugs/cache-sharing/README.md) | 20 |
 | [Bugs of saves and offloaded state](bugs/saves/README.md) | 54 |
 | [Bugs of clusters and their teams](bugs/cluster/README.md) | 57 |
@@ -66,6 +66,7 @@ the `release` that first held the entry and, if something has taken its place, `
 | --- | --- |
 | [faint-features-that-no-detector-finds](bugs/reuse/faint-features-that-no-detector-finds.md) | Reuse changed faint features in plain and light parts by 20 to 90%, and a plain region by 2.7%, so the limit is now low for every scan |
 | [small-jobs-paid-for-the-cache](bugs/reuse/small-jobs-paid-for-the-cache.md) | Small or very noisy jobs took up to 1.14 times as long as with `--no-cache` |
+| [a-restart-stopped-a-supposed-fixed-step-solver](bugs/own-solver/a-restart-stopped-a-supposed-fixed-step-solver.md) | A hit made a FISTA that was declared "fixed-step" restart, and the short step met its stopping rule |
 | [a-pin-at-the-scans-end-cost-views](bugs/screening/a-pin-at-the-scans-end-cost-views.md) | Screening left out sound views in which a dense pin was at the frame's side, and filled a level foil as a gap |
 | [a-small-obstruction-was-solved-as-sample](bugs/screening/a-small-obstruction-was-solved-as-sample.md) | Something that covered a few percent of the frame for some views was solved as sample |
 | [blank-darks](bugs/screening/blank-darks.md) | Blank darks displaced the real ones |

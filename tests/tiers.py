@@ -16,6 +16,7 @@ PATTERNS = {
     """,
     "slow": """
         faults/test_faults faults/test_planted_bugs promises/test_* examples/test_* cuda/test_jobs
+        jobs/test_own_state_on_etcd
         cluster/test_nfs cluster/test_partitions cluster/test_roll_call lamino/test_examine
         lamino/test_given_slab lamino/test_second_look recon/upgrade/test_released_*
         recon/upgrade/test_migration recon/recovery/test_stop_signal recon/room/test_memory

@@ -149,7 +149,6 @@ def _divergence(p: np.ndarray) -> np.ndarray:
 
 
 def measure(setting: Setting, hides: bool = False, noise: float = 0.0) -> Outcome:
-    logging.getLogger("nearhit").setLevel(logging.ERROR)
     return Solve(setting).with_noise(noise) if noise else Solve(setting).outcome(hides)
 
 
@@ -160,6 +159,7 @@ def main() -> None:
     parser.add_argument("--hide", action="store_true")
     parser.add_argument("--noise", type=float, default=0.0)
     options = parser.parse_args()
+    logging.getLogger("nearhit").setLevel(logging.ERROR)
     settings = [Setting.drawn(options.seed + i) for i in range(options.solves)]
     work, failures = partial(measure, hides=options.hide, noise=options.noise), 0
     groups: dict[str, list[Outcome]] = {}

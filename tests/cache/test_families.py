@@ -182,3 +182,16 @@ def test_a_line_search_beside_a_chunk_that_jumps_about_does_no_silent_harm():
 def test_a_true_fista_that_swings_late_gets_no_closing_error(seed, split):
     outcome = measure(Setting("FISTA, declared", "undersampled", seed), split=split, blend=False)
     assert outcome.on_course and not outcome.refused, outcome
+
+
+@pytest.mark.parametrize(("kind", "seed"), [("undersampled", 601), ("background", 608)])
+def test_a_restart_that_hits_cause_in_a_supposed_fixed_step_solver_ends_in_an_error(kind, seed):
+    """These stopped early, and ended 2% and 19% off."""
+    outcome = measure(Setting("FISTA with restarts", kind, seed), "fixed-step")
+    assert outcome.refused or outcome.on_course, outcome
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="its path shows no restart")
+def test_a_supposed_fixed_step_solver_whose_stop_hits_have_moved_ends_on_course():
+    outcome = measure(Setting("FISTA with restarts", "blur", 618), "fixed-step")
+    assert outcome.refused or outcome.on_course, outcome

@@ -36,6 +36,7 @@
 | [a-repeat-got-another-streams-result](a-repeat-got-another-streams-result.md) | Each stream of a split operator has its own checksums, and keeps its answer when another takes its array | 0.5.0 | fixed |
 | [a-repeated-blend-freed-memory-twice](a-repeated-blend-freed-memory-twice.md) | Repeating a blend of a client's own result and a neighbour's freed the own one twice, which crashed solves and changed returned results | 0.5.0 | fixed |
 | [a-repeated-call-changed-its-answer](a-repeated-call-changed-its-answer.md) | A call that was repeated within an iteration could get another answer, in six ways | 0.5.0 | fixed |
+| [a-restart-stopped-a-supposed-fixed-step-solver](a-restart-stopped-a-supposed-fixed-step-solver.md) | A hit made a FISTA that was declared "fixed-step" restart, and the short step met its stopping rule | 0.6.0 | open |
 | [a-split-operator-ignored-torch-modes](a-split-operator-ignored-torch-modes.md) | A split operator drops its results when autocast or another mode changes | 0.5.0 | fixed |
 | [a-threshold-amplified-early-hits](a-threshold-amplified-early-hits.md) | A FISTA now gets inexact results only in its last 50 iterations, since a prior can amplify earlier ones; this replaces three detectors | 0.5.0 | fixed |
 | [a-true-fista-coasts-into-the-closing-error](a-true-fista-coasts-into-the-closing-error.md) | A bounded FISTA on undersampled data is taken for one whose step has vanished | 0.5.0 | fixed |

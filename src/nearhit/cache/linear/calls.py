@@ -118,6 +118,7 @@ class Calls:
         lives = self._lives
         has_held, lives.has_held = lives.has_held, False  # so that it raises only once
         if has_held and lives.has_momentum:
+            lives.settling.end_call(self._now, has_held)
             lives.settling.require(name, self._now)
 
     def stats(self) -> dict[str, Any]:
@@ -177,7 +178,7 @@ class Calls:
         if noted := [place for place in self._places.end_call(now) if place.note is not None]:
             self._handover.leave(noted, now, self._usage.recompute)
         self._reaction.end_call()
-        self._lives.settling.end_call(self._lives.has_held)
+        self._lives.settling.end_call(now, self._lives.has_held)
         self._now, self._has_calls = now + 1, False
 
     def _look_up(self, calls: list[_Call], arrived: list[_Call], now: int) -> float:

@@ -16,7 +16,7 @@ from nearhit.cache.turns.lives import LONGEST, Course, Hindrance
 _PLACE = 24 << 10  # bytes of keys and records that one takes
 _GRACE = 0.02  # seconds: a loss too small to step aside for
 _LOSS_SHARE = 0.015  # of the compute time, that trials may lose
-_OVERDRAFTS = 0.5, 2.0  # of the advance, that trials may go on with: or if most are near a hit
+_OVERDRAFTS = 0.5, 2.0  # of the advance, that trials may go on with: or while most may soon hit
 _FIRST_COST = 1e-4  # seconds for a call on trial, until they are measured
 _FIRST_RATE = 1e9  # and its bytes a second
 _KEYS = 2.0  # times the expected cost of a miss, of which a key is about a fifteenth
@@ -147,7 +147,7 @@ class Places:
         self._budget.next_round()
         hopes, self._hopes, self._calls = self._hopes, [], self._calls + 1
         self._is_hopeless &= not any(hopes)
-        self._overdraft = _OVERDRAFTS[2 * hopes.count(True) > len(hopes)]
+        self._overdraft = _OVERDRAFTS[2 * hopes.count(False) < len(hopes)]
         is_idle = self._is_hopeless and not hopes and now >= self._resume
         tried = len(hopes) if self._is_hopeless else len(self.known)
         if is_idle or (not any(hopes) and 3 * hopes.count(False) > tried):

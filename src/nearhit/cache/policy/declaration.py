@@ -98,7 +98,8 @@ def positive_number(value: object, name: str, meaning: str) -> float:
 
 
 class Ending:
-    """Checks that a FISTA which has had near hits runs for as long as it has announced."""
+    """Checks that a solver which has had near hits never restarts, and that a FISTA runs for as
+    long as it has announced."""
 
     def __init__(
         self, declared: Declaration, iterations: range | None, warn: Callable[[str], None]
@@ -109,11 +110,13 @@ class Ending:
             warn,
             is_fista * len(iterations or ()),
         )
-        self._has_hit = self._goes_on = False
+        self._has_hit = self._goes_on = self._has_restarted = False
 
     def follow(self, track: Track, done: int) -> None:
         """After a call that follows `done` iterations. A second solve begins with a jump."""
         self._has_hit |= track.hits > 0
+        # A FISTA that evaluates its answer in the end also stops short.
+        self._has_restarted |= track.has_restarted and not done + 1 >= self._announced > 0
         if done > self._announced > 0:
             self._warn(OVERRUN)
             self._goes_on |= track.hits > 0 and track.calm > done - self._announced > 1
@@ -121,6 +124,11 @@ class Ending:
     def check(self, done: int | None) -> None:
         """Raise, once, if the solver did not end after its iterations. It has `done` so many."""
         has_hit, self._has_hit, announced = self._has_hit, False, self._announced
+        if has_hit and self._has_restarted:
+            raise NearhitError(
+                f"the operator {self._name} is declared with `solver=`, but the solver has "
+                "restarted. Reused results may have caused that: solve again without `solver=`"
+            )
         if not (has_hit and announced and done):
             return
         if done + 1 < announced or (self._goes_on and done > announced + HORIZON):

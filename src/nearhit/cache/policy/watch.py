@@ -15,6 +15,7 @@ _SHARPEST_BEND = 0.5  # of a step, on a steady path
 _STEADY = 2  # calls
 _STRAIGHT_BACK = 0.95  # a cosine
 _PARTLY = 0.9  # of a step. A solver that returns all the way has only looked elsewhere
+_RESTART = 4.0  # steps: a bend by which a steady path all but stops
 _LARGE_ERROR = 0.01  # of a result
 _AUDITS_KEPT = 4096
 
@@ -30,6 +31,8 @@ class Track:
         """Those of near inputs."""
         self.calm = 0
         """The calls since the path last bent."""
+        self.has_restarted = False
+        """Whether it has stopped short after a near hit, which may have caused that."""
         self._has_searched = False
         self._path: list[np.ndarray] = []
         self._since_hit = _STEADY  # calls
@@ -57,6 +60,12 @@ class Track:
     def follow(self, squares: list[float]) -> None:
         last, (self.norm, self.step, self.bend, self.roughness) = self.step, map(math.sqrt, squares)
         step, bend = self.step, self.bend
+        if (
+            self.calm >= _STEADY
+            and step
+            and math.inf > bend > _RESTART * step + ROUNDING * self.norm
+        ):
+            self._has_searched, self.has_restarted = True, self.has_restarted or self.hits > 0
         self.calm = self.calm + 1 if bend <= _SHARPEST_BEND * step < math.inf else 0
         if ROUNDING * self.norm < step < _PARTLY * last < math.inf and bend < math.inf:
             self._has_searched |= bend**2 - step**2 - last**2 > 2 * _STRAIGHT_BACK * step * last

@@ -45,7 +45,7 @@ class Settling:
         if math.isfinite(norm + step + bend):
             self._sums = [a + b for a, b in zip(self._sums, (norm, step, bend), strict=True)]
 
-    def end_call(self, has_held: bool) -> None:
+    def end_call(self, now: int, has_held: bool) -> None:
         """`has_held` says whether any life has begun."""
         (norm, step, bend), self._sums = self._sums, [0.0, 0.0, 0.0]
         if not norm:
@@ -57,7 +57,7 @@ class Settling:
             is_restart = self._of_step[-1] > _RESTART and self._of_step[-3] < _RINGING
             is_restart &= self._of_norm[-1] > _ROUNDING
             self._has_rung |= is_restart or self._bend > _RINGING
-            self._has_restarted |= is_restart and has_held
+            self._has_restarted |= is_restart and has_held and now < (self._end or math.inf)
             self._least = min(self._least, max(self._of_norm))
         elif self._seen >= _OPENING and self._bend < _SMOOTH:
             self._is_open = self._of_step[-1] <= max(_RISING * self._of_step[0], _SMOOTH / 10)
