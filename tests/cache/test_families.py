@@ -24,7 +24,8 @@ def test_each_solver_ends_where_it_would_without_the_cache(family, way):
     solver, setting = FAMILIES[family].declared or "fixed-step", Setting(family, *way)
     announces = setting.gives_iterations or solver == "plain-fista"  # or nothing near would hit
     outcome = measure(setting._replace(gives_iterations=announces), solver)
-    assert outcome.on_course and not outcome.refused, outcome
+    may_be_refused = "with restarts" in family  # which no declaration allows
+    assert outcome.on_course and (may_be_refused or not outcome.refused), outcome
 
 
 @pytest.mark.parametrize(

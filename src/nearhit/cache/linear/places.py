@@ -16,7 +16,6 @@ from nearhit.cache.turns.lives import LONGEST, Course, Hindrance
 _PLACE = 24 << 10  # bytes of keys and records that one takes
 _GRACE = 0.02  # seconds: a loss too small to step aside for
 _LOSS_SHARE = 0.015  # of the compute time, that trials may lose
-_OVERDRAFTS = 0.5, 2.0  # of the advance, that trials may go on with: or while most may soon hit
 _FIRST_COST = 1e-4  # seconds for a call on trial, until they are measured
 _FIRST_RATE = 1e9  # and its bytes a second
 _KEYS = 2.0  # times the expected cost of a miss, of which a key is about a fifteenth
@@ -77,7 +76,7 @@ class Places:
         self._followed = self._bypassed = 0  # in this call of the solver's
         self._is_aside = False
         self._is_hopeless = False  # whether the last trials have all been far from a hit
-        self._overdraft = _OVERDRAFTS[0]
+        self._is_promising = False  # whether most of them may soon hit
         self._hopes: list[bool | None] = []
         self._resume = self._calls = 0  # of the solver: before which nothing is tried, and so far
 
@@ -109,7 +108,9 @@ class Places:
         elif now < max(schedule.resume, self._resume):
             follows = False
         elif place.followed == now - 1 or (may_have_moved and not self._is_hopeless):
-            follows = balance > -self._overdraft * self._budget.advance
+            is_first = 4 * self._followed < len(self.known)  # a few can finish the opening
+            overdraft = 1.0 + is_first if self._is_promising else 0.5
+            follows = balance > -overdraft * self._budget.advance
         elif self._is_hopeless and (now > self._resume or not self._is_scout(place, now)):
             follows = False
         else:  # a first call shows what the function takes, and may also make its plans
@@ -147,7 +148,7 @@ class Places:
         self._budget.next_round()
         hopes, self._hopes, self._calls = self._hopes, [], self._calls + 1
         self._is_hopeless &= not any(hopes)
-        self._overdraft = _OVERDRAFTS[2 * hopes.count(False) < len(hopes)]
+        self._is_promising = 2 * hopes.count(False) < len(hopes)
         is_idle = self._is_hopeless and not hopes and now >= self._resume
         tried = len(hopes) if self._is_hopeless else len(self.known)
         if is_idle or (not any(hopes) and 3 * hopes.count(False) > tried):
