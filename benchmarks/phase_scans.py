@@ -27,7 +27,7 @@ def sample(size: int, width: float) -> tuple[Simulator, np.ndarray]:
     made = Simulator(
         Simulation(
             size=size, slices=slices, tilt=TILT, sample_width=width,
-            angles=max(size, 120), attenuation=LAG_A_SLICE * slices,
+            angles=max(size, 120), attenuation=LAG_A_SLICE * min(slices, 32),  # or edges step by over half a turn
         )
     )  # fmt: skip
     lags = np.array(in_threads(made.line_integrals, list(range(len(made.angles)))), np.float32)

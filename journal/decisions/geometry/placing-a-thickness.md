@@ -20,6 +20,7 @@ The job's identity holds the number of slices, and its specification the place. 
 Only the slices that hold the most structure count, so that a holder far away doesn't pull the slab. A centroid was not tried: one dense layer would decide it.
 
 **Result.** 24 simulated plates of cells or wires, of 16 to 40 slices at 15° to 30°, with 500 to 10,000 photons, up to 8 slices off centre. Given only the tilt and the thickness, none stopped, and every mean density was within 0.4%.
+In a later run, with beams that fade by up to 2%, 8 of the 24 were asked about their beam and none about its position. Every density was within 0.8%.
 
 **Limits.**
 

@@ -46,7 +46,7 @@ It was built, and does fit better. But that wedge follows whatever lies near the
 
 Less each slice's plane, the step's errors are 0.134 clean and 0.140 levelled. So what it loses is an even slope, which no such scan measures.
 
-The level is lost, and the floor at zero with it. On a wide chip of 256 columns the error is 0.232, against 0.147 for clean line integrals and 0.233 for those without the floor. So the levelling itself costs nothing.
+The level is lost, and the floor at zero with it. On a wide chip of 256 columns the error is 0.231, against 0.147 for clean line integrals and 0.233 for those without the floor. So the levelling itself costs nothing.
 
 ## The sign
 
@@ -59,6 +59,9 @@ Twelve forms of one chip from another projector: clean, negated, with offsets an
 | Chip | Clean, as attenuation | The twelve forms | Density |
 |---|---|---|---|
 | In air | 0.339 | 0.339 to 0.340 | 0.999 to 1.000 |
-| Wide, with `--phase-sign` for all but the complex one | 0.270 | 0.274 to 0.275 | relative |
+| Wide, with `--phase-sign` for all but the complex one | 0.270 | 0.271 to 0.273 | relative |
+
+A chip of 640 columns whose wires stepped by 5.3 radians a pixel, in 240 places of one view, was rightly stopped.
+A faint sample in air, whose lag was about five times the noise of a pixel, showed no air, and so was asked for its sign and would be relative.
 
 **Tests.** `tests/scans/test_phase_frames.py`, `tests/recon/volumes/test_phase.py`.
