@@ -24,10 +24,11 @@ TILT, NOISE, LAG_A_SLICE = 28.9, 0.02, 0.08  # degrees and radians
 def sample(size: int, width: float) -> tuple[Simulator, np.ndarray]:
     """A chip of so many detector widths, and its noisy phase lags."""
     slices = 2 * math.ceil(size / 16)
+    lag = LAG_A_SLICE * min(slices, 32)  # more would make edges step by over half a turn
     made = Simulator(
         Simulation(
             size=size, slices=slices, tilt=TILT, sample_width=width,
-            angles=max(size, 120), attenuation=LAG_A_SLICE * min(slices, 32),  # or edges step by over half a turn
+            angles=max(size, 120), attenuation=lag,
         )
     )  # fmt: skip
     lags = np.array(in_threads(made.line_integrals, list(range(len(made.angles)))), np.float32)
