@@ -41,7 +41,7 @@ class Run:
         self._scan, self._log = scan, stack.enter_context(open(folder / "log", "w"))  # noqa: SIM115
         self.progress, self.reached, self.notices = Progress("", 0), {}, {}
         self.saved_at, self._nearhit = {}, [arguments.python, "-m", "nearhit"]
-        count = arguments.nodes + 1
+        self._ended, count = None, arguments.nodes + 1
         self.machines = imitation.Machines(count, arguments, stack)
         self.machines.cores = self._cores
         stack.enter_context(built(count, folder, self.machines)).shape()
@@ -72,6 +72,15 @@ class Run:
         self.began = time.monotonic()
         self.command = self.nearhit(*line, "--cluster", URL, "--out", self.volume)
 
+    def pause(self, seconds):
+        """Notes when the command ends, which may be meanwhile."""
+        with suppress(subprocess.TimeoutExpired):
+            self.command.wait(seconds)
+            self._ended = self._ended or time.monotonic()
+
+    def note(self, what, since):
+        self.notices[f"{what} after {time.monotonic() - since:.1f} s"] = None
+
     def nearhit(self, *words):
         return self._spawn(*self._nearhit, *words)
 
@@ -101,7 +110,7 @@ class Run:
         """A line of the table."""
         if self.command.wait(self.arguments.patience):
             raise RuntimeError((self._folder / "log").read_text()[-2000:])
-        seconds, report = time.monotonic() - self.began, {}
+        seconds, report = (self._ended or time.monotonic()) - self.began, {}
         with suppress(FileNotFoundError):  # a collect writes none
             report = json.loads(self._report.read_text())
             self._report.unlink()
@@ -109,6 +118,8 @@ class Run:
         repeated = sum(max(self.reached.get(n, 0) - end["iteration"], 0) for n, end in ends)
         saved = ", ".join(f"{n} at {at:.0f} s" for n, at in [*self.saved_at.items()][:8])
         said = [*self.notices, *(end["reason"] for end in report.get("recoveries", ()))]
+        lines = (self._folder / "log").read_text().splitlines()
+        said += [f"the command said: {line}" for line in lines if line.startswith("solving")]
         return (
             f"{seconds:.1f} s on {self.progress.nodes} nodes, {repeated} iterations repeated, "
             f"{self.machines.bytes_sent() / 1e9:.1f} GB sent, saved {saved or 'nothing'}"
@@ -227,9 +238,10 @@ def etcd_away(run, meanwhile=lambda: None):
     run.start()
     run.until(share=1 / 4)
     run.etcd.send_signal(signal.SIGSTOP)
-    time.sleep(run.arguments.away / 6)
+    run.note("etcd went", run.began)
+    run.pause(run.arguments.away / 20)
     meanwhile()
-    time.sleep(run.arguments.away * 5 / 6)
+    run.pause(run.arguments.away * 19 / 20)
     run.etcd.send_signal(signal.SIGCONT)
 
 
@@ -237,6 +249,9 @@ def etcd_away(run, meanwhile=lambda: None):
 def etcd_away_and_loss(run):
     """a node is lost early in that time"""
     etcd_away(run, run.lose)
+    returned = time.monotonic()
+    run.until("solving", epoch=run.progress.epoch + 1)
+    run.note("from etcd's return, it iterated again", returned)
 
 
 @case
