@@ -72,12 +72,13 @@ def test_little_evidence_names_no_link(iterations):
     ("first", "second", "others", "traffic", "is_found"),
     [
         (0.17, 0.67, 0.02, 1e9, True),
+        (0.096, 0.636, 0.044, 1e9, True),
         (0.17, 0.03, 0.02, 1e9, False),
         (0.17, 0.67, 0.5, 1e9, False),
         (0.02, 0.08, 0.001, 1e9, False),
         (0.17, 0.67, 0.02, 1e7, False),
     ],
-    ids=["slow", "a hiccup", "all are slow", "fast enough", "a small job"],
+    ids=["slow", "new connections", "a hiccup", "all are slow", "fast enough", "a small job"],
 )
 def test_before_the_set_up_a_link_must_be_slow_twice(
     first, second, others, traffic, is_found, monkeypatch

@@ -43,15 +43,18 @@ class SlowLink(NamedTuple):
 
 
 def slow_at_the_start(mesh: Mesh, traffic: float) -> tuple[int, float] | None:
-    """Collective. A slow link's rank and rate, before each node sends `traffic` bytes."""
+    """Collective. A slow link's rank and rate, before each node sends `traffic` bytes.
+
+    Only the second test compares the links, since any new connection may take 40 ms.
+    """
     if mesh.size < _LEAST_NODES or traffic < _LEAST_LOSS * _SLOW_RATE:
         return None
     for size in _TEST_BYTES:
         seconds = time_links(mesh, size)
         rank = int(seconds.argmax())
-        if not (_standing_out(seconds) and 2 * size < _SLOW_RATE * seconds[rank]):
+        if 2 * size >= _SLOW_RATE * seconds[rank]:
             return None
-    return rank, 2 * size / float(seconds[rank])
+    return (rank, 2 * size / float(seconds[rank])) if _standing_out(seconds) else None
 
 
 class SlowLinks:

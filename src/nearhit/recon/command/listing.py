@@ -46,7 +46,7 @@ def _listed(job_records: JobRecords, standing: Standing) -> ListedJob:
     if ticket:
         row.priority, row.owner = ticket.priority or "normal", ticket.owner
         row.iterations, row.outputs = ticket.iterations, ticket.outputs
-    if not row.outputs:
+    if not (row.outputs and row.owner):  # an earlier release left both owner and length out
         try:
             _add_specification(row, job_records, standing)
         except UnknownKind as error:
