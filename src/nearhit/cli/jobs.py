@@ -95,7 +95,7 @@ def set_(
         print(f"job {job} has {priority} priority")
 
 
-def _place_and_job(words: list[str], cluster: str | None, out: str = ".") -> tuple[str, str]:
+def _place_and_job(words: list[str], cluster: str | None, out: str = "") -> tuple[str, str]:
     *places, job = [cluster, *words] if cluster else words
     if len(places) > 1:
         raise typer.BadParameter("name one cluster and one job")

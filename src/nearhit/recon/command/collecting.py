@@ -59,7 +59,7 @@ def find_place(job: str, out: str) -> str:
                 if job in list_jobs(cluster.registry):
                     holders.add(cluster.spec)
     if len(holders) != 1:
-        where = " and ".join(sorted(holders)) or "no folder here or beside --out"
+        where = " and ".join(sorted(holders)) or "no folder here" + " or beside --out" * bool(out)
         raise NearhitError(
             f"job {job} is in {where}; name its cluster or work folder with --cluster DIR|URL"
         )
