@@ -33,3 +33,8 @@ A feature of 300 millionths may change by 30. Rounded alone, a step eight times 
 We had expected a fixed width to cost over a bit. It follows the spectrum's level from block to block, which makes up for that.
 
 An exact job keeps every bit. So do jobs on fast links, and those that keep their spectra for a refill or on disk.
+
+## Not the kernels
+
+Their two trips carry 1.1 GB a node. We expected the lags to be small away from the origin, and so cheap. But an error in the operator acts on the whole volume in every iteration:
+for the chip of 512, 25 bits a float moved it by 1.6 millionths, 22 bits by 5.5, and 20 bits by 19. So a fifth of those bytes could be saved, or about a second. That was not built.
