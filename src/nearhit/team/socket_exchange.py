@@ -120,7 +120,9 @@ class SocketExchange:
     ) -> Waves:
         """The same in several trips, as far as their messages are still long."""
         most, nodes = int(np.bincount(owners).max(initial=1)), self._mesh.size
-        each = max(-(-most // _MOST_WAVES), -(-_WAVE_MESSAGE_BYTES * nodes // source.nbytes))
+        groups = self._mesh.groups
+        senders = len(groups.all) if groups.should_relay(source.nbytes // nodes) else nodes
+        each = max(-(-most // _MOST_WAVES), -(-_WAVE_MESSAGE_BYTES * senders // source.nbytes))
         waves = in_even_groups(owners, each) if self.is_roomy else []
         trips = []
         for layers in waves or [np.arange(len(owners))]:
