@@ -10,11 +10,15 @@ import pytest
 from nearhit.clock import awake
 from nearhit.jobs.records import Endpoint
 from nearhit.jobs.worker.listener import Listener
+from nearhit.team import mesh as mesh_module
 from nearhit.team import silence, tree
 from nearhit.team.groups import GROUPS_VARIABLE
+from nearhit.team.links import Outbox
 from nearhit.team.mesh import Mesh, MeshBroken
 from nearhit.team.moving import are_links_fast
 from nearhit.team.scatter import share_long
+from nearhit.team.window import GRANT_BYTES
+from nearhit.wire import calls
 from tests.recon.jobs import wait_for
 from tests.team.ranks import on_each_rank
 
@@ -220,6 +224,41 @@ def test_a_message_lands_where_it_is_expected():
         return len(mesh.receive(1 - mesh.rank, ("test", 0, 0))), into[:, 1].tolist()
 
     assert on_each_rank(2, task) == [(0, [1001, 0, 1])] * 2
+
+
+@pytest.mark.parametrize("encrypts", [False, True])
+def test_a_window_bounds_what_is_on_its_way_to_other_machines_and_loses_nothing(
+    encrypts, monkeypatch
+):
+    monkeypatch.setattr(mesh_module, "MACHINE_BYTES", 4 * GRANT_BYTES)
+    monkeypatch.setattr(calls, "leaves_machine", lambda _: encrypts)
+    sizes, hosts, seen = [0, 5, GRANT_BYTES, 3 * GRANT_BYTES + 1, 70_000] * 2, "aabbcc", []
+    message, send = (
+        np.random.default_rng(0).integers(256, size=max(sizes), dtype="u1"),
+        Outbox._send_some,
+    )
+
+    def sending(box, *arguments):
+        count = send(box, *arguments)
+        if window := box._window:
+            with window._changed:
+                seen.append((sum(each.outstanding() for each in window._senders), count))
+        return count
+
+    def task(mesh):
+        for number, size in enumerate(sizes):
+            for peer in mesh.peers:
+                mesh.post(peer, ("test", number, 0), message[:3][:size], message[3:size])
+        return all(
+            np.array_equal(mesh.receive(peer, ("test", number, 0)), message[:size])
+            for number, size in enumerate(sizes)
+            for peer in mesh.peers
+        )
+
+    monkeypatch.setattr(Outbox, "_send_some", sending)
+    assert on_each_rank(6, task, *[lambda *_: False] * 2, 3, hosts) == [True] * 6
+    on_their_way, counts = zip(*seen, strict=True)
+    assert max(counts) == GRANT_BYTES and max(on_their_way) < 4 * GRANT_BYTES and 0 in counts
 
 
 def test_no_worker_of_a_large_team_talks_to_more_than_eleven_others_about_the_team():

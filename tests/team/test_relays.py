@@ -58,6 +58,7 @@ def test_only_large_teams_or_small_messages_are_relayed():
         return Groups(0, size, group_count(size)).should_relay(piece)
 
     assert not relays(64, 100) and not relays(256, 1 << 20)
+    assert Groups(0, 256, 32, [str(rank // 8) for rank in range(256)]).should_relay(1 << 20)
     assert relays(256, 100) and relays(1000, 1 << 20)
 
 

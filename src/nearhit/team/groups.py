@@ -20,9 +20,8 @@ MOST_UNGROUPED = 64
 _MOST_DIRECT = 256
 """A larger team relays everything, so that no node needs a connection to every other."""
 _LEAST_DIRECT_BYTES = 16 << 10
-"""A smaller message costs more than sending its bytes a second time does."""
-_LEAST_DIRECT_BYTES_BY_MACHINE = 128 << 10
-"""The same if they then stay on their machine."""
+"""A smaller message costs more than sending its bytes a second time does. Any does, if that second
+time is within a machine."""
 
 
 def group_count(nodes: int, machines: int = 1) -> int:
@@ -59,10 +58,7 @@ class Groups:
         is_by_machine = len(set(hosts)) == count
         starts = _starts(hosts) if is_by_machine else [part.start for part in split(size, count)]
         self.all = [range(*ends) for ends in pairwise([*starts, size])]
-        self._size = size
-        self._least_direct = (
-            _LEAST_DIRECT_BYTES_BY_MACHINE if is_by_machine else _LEAST_DIRECT_BYTES
-        )
+        self._may_go_direct = MOST_UNGROUPED < size <= _MOST_DIRECT and not is_by_machine
         self._numbers = [number for number, group in enumerate(self.all) for _ in group]
         self.own = self.all[self._numbers[rank]]
         self.relay_for = [self._relay(owner, self.own) for owner in range(size)]
@@ -74,8 +70,8 @@ class Groups:
 
     def should_relay(self, piece_bytes: int) -> bool:
         """Whether layers of which each node holds so many bytes go through the relays."""
-        may_go_direct = MOST_UNGROUPED < self._size <= _MOST_DIRECT
-        return len(self.all) > 1 and not (may_go_direct and piece_bytes >= self._least_direct)
+        is_direct = self._may_go_direct and piece_bytes >= _LEAST_DIRECT_BYTES
+        return len(self.all) > 1 and not is_direct
 
     def _relay(self, owner: int, group: range) -> int:
         """The node in the same place. A shorter group shares out the place that it lacks."""

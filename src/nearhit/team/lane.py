@@ -2,13 +2,14 @@
 
 import socket
 import threading
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Container, Sequence
 from concurrent.futures import Future
 from functools import partial
 
 import numpy as np
 
 from nearhit.team.links import Inbox, Landing, Outbox, Poller, Tag
+from nearhit.team.window import Window
 from nearhit.wire.frames import byte_views
 from nearhit.wire.handshake import Handshake
 
@@ -33,6 +34,8 @@ class Lane:
         self.inboxes: dict[int, Inbox] = {}
         self.is_two_way = False
         """Whether a peer that has called is answered on its own connection. Alike on all nodes."""
+        self._window: Window | None = None
+        self._far: Container[int] = ()
         self._dialled: set[int] = set()
         self._dial, self._lost, self._poller = dial, lost, Poller(name, failed)
         self._lock, self._delivering = threading.Lock(), threading.RLock()
@@ -43,6 +46,10 @@ class Lane:
         """Further ones with the same tag, which wait for their kind's handler."""
         self._expected: dict[tuple[int, Tag], Sequence[np.ndarray]] = {}
         self._handlers: dict[str, Handler] = {}
+
+    def limit(self, far: Container[int], size: int) -> None:
+        """Before the first message. Keep at most `size` bytes on their way to these peers."""
+        self._window, self._far = Window(size), far
 
     def connect(self, peer: int, sock: socket.socket, seals: Handshake) -> None:
         """Take over a connection that this node has made."""
@@ -107,13 +114,16 @@ class Lane:
             self._messages, self._repeats, self._expected, self._handlers = {}, {}, {}, {}
         for outbox in outboxes:
             outbox.close(error)
+        if self._window:
+            self._window.close()
         self._poller.close()
 
     def open_outbox(self, peer: int, dial: bool = True) -> Outbox:
         """Unless there is one. Without `dial`, its messages wait for the peer to call."""
         with self._lock:
             if peer not in self.outboxes:
-                outbox = Outbox(self._poller, partial(self._lost, peer))
+                window = self._window if peer in self._far else None
+                outbox = Outbox(self._poller, partial(self._lost, peer), window)
                 if self._error:
                     outbox.close(self._error)
                 self.outboxes[peer] = outbox
@@ -124,7 +134,9 @@ class Lane:
 
     def _listen(self, peer: int, sock: socket.socket, seals: Handshake) -> None:
         land, lost = partial(self._land, peer), partial(self._lost, peer)
-        self.inboxes[peer] = Inbox(sock, seals.receiving, self._poller, land, lost)
+        self.inboxes[peer] = Inbox(
+            sock, seals.receiving, self._poller, land, lost, peer in self._far
+        )
 
     def _land(self, peer: int, tag: Tag, size: int) -> Landing:
         if size and (into := self._expected.pop((peer, tag), None)):

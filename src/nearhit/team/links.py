@@ -5,10 +5,12 @@ can also fetch the next head, and no byte passes through a buffer on its way to 
 counts as arrived only once the connection's `Seal` has verified it.
 """
 
+import fcntl
 import os
 import select
 import socket
 import struct
+import termios
 import threading
 from collections import deque
 from collections.abc import Callable
@@ -19,7 +21,8 @@ from dataclasses import dataclass
 import numpy as np
 
 from nearhit.clock import awake
-from nearhit.wire.frames import Buffer, Damaged, WireError, byte_views, drop_front
+from nearhit.team.window import GRANT_BYTES, Window
+from nearhit.wire.frames import Damaged, WireError, byte_views, drop_front
 from nearhit.wire.seal import PayloadCheck, Seal
 
 Tag = tuple[str, int, int]
@@ -128,10 +131,14 @@ class Poller:
 class Outbox:
     """The messages for one peer, in order. They wait until it has been given a connection.
 
-    Whoever posts sends what the kernel takes at once, and `poller` sends the rest.
+    Whoever posts sends what the kernel takes at once, and `poller` sends the rest. With a
+    `window`, they send only what that allows.
     """
 
-    def __init__(self, poller: Poller, lost: Callable[[OSError], None]) -> None:
+    def __init__(
+        self, poller: Poller, lost: Callable[[OSError], None], window: Window | None = None
+    ) -> None:
+        self._window, self._granted, self._has_asked = window, 0, False
         self.posted = self.sent = 0
         """Bytes, without the heads."""
         self.calling: socket.socket | None = None
@@ -167,11 +174,11 @@ class Outbox:
         with self._lock:
             if self._seal:
                 head += self._seal.mark(head, digest or self._seal.digest(views))
-            parts: list[Buffer] = [memoryview(head), *views]
+            parts = [memoryview(head), *views]
             if self._socket and self._seal and not (self._queue or self._error):
                 self._used = True
                 try:
-                    count = self._seal.send(self._socket, parts)
+                    count = self._send_some(self._socket, self._seal, parts)
                 except OSError:  # the poller tries again, and reports a broken connection
                     count = 0
                 if count == self._head_size + size:
@@ -187,8 +194,20 @@ class Outbox:
             self.posted += size
             if self._socket and len(self._queue) == 1:
                 self._note_sent(count)
-                self._poller.change(self._socket, _WRITABLE)
+                self._await_room(self._socket)
             return future
+
+    def outstanding(self) -> int:
+        with suppress(OSError, ValueError):  # it has been closed
+            queued = fcntl.ioctl(self._socket or -1, termios.TIOCOUTQ, bytes(4))
+            return self._granted + int(struct.unpack("i", queued)[0])
+        return 0
+
+    def grant(self, size: int) -> None:
+        """The window is locked meanwhile, so this must not wait for the outbox's lock."""
+        self._granted, self._has_asked = size, False
+        if self._socket:
+            self._poller.change(self._socket, _WRITABLE)
 
     def unanswered(self) -> float:
         """For how long the peer's machine has been called or sent data, and has not answered.
@@ -244,9 +263,9 @@ class Outbox:
         queue, turn_ends, self._used = self._queue, self.sent + _TURN_BYTES, True
         while queue:
             views, future = queue[0]
-            self._note_sent(seal.send(sock, views))
+            self._note_sent(self._send_some(sock, seal, views))
             if views:
-                return
+                return self._await_room(sock) if self._has_asked else None
             done.append(future)
             queue.popleft()
             self._head_left = self._head_size
@@ -254,12 +273,44 @@ class Outbox:
                 return
         self._poller.change(sock, select.EPOLLRDHUP)
 
+    def _send_some(self, sock: socket.socket, seal: Seal, views: list[memoryview]) -> int:
+        if not self._window:
+            return seal.send(sock, views)
+        if self._has_asked:
+            return 0
+        views, size = _front(views, GRANT_BYTES)
+        if not self._granted:
+            self._has_asked = True  # first, since the grant may come at any moment
+            if not self._window.ask(self, size):
+                return 0
+            self._granted, self._has_asked = size, False
+        count = seal.send(sock, views)
+        self._granted = 0 if count == size else max(self._granted - count, 0)
+        return count
+
+    def _await_room(self, sock: socket.socket) -> None:
+        """In the window, if it has asked for that, or else in the kernel."""
+        if self._has_asked:
+            self._poller.change(sock, select.EPOLLRDHUP)
+        if not self._has_asked:  # or the grant has just come
+            self._poller.change(sock, _WRITABLE)
+
     def _note_sent(self, count: int) -> None:
         """Of the first message in the queue."""
         of_head = min(count, self._head_left)
         self._head_left -= of_head
         self.sent += count - of_head
         drop_front(self._queue[0][0], count)
+
+
+def _front(views: list[memoryview], most: int) -> tuple[list[memoryview], int]:
+    """Their first bytes, and how many those are."""
+    size = 0
+    for number, view in enumerate(views):
+        if size + len(view) >= most:
+            return [*views[:number], view[: most - size]], most
+        size += len(view)
+    return views, size
 
 
 def _tcp_info(sock: socket.socket, fields: struct.Struct) -> tuple[int, ...]:
@@ -272,7 +323,10 @@ def _tcp_info(sock: socket.socket, fields: struct.Struct) -> tuple[int, ...]:
 
 
 class Inbox:
-    """Reads one peer's messages on `poller`'s thread. `land` says where each is to go."""
+    """Reads one peer's messages on `poller`'s thread. `land` says where each is to go.
+
+    If it `is_prompt`, the kernel acknowledges them at once, for the peer's `Window`.
+    """
 
     def __init__(
         self,
@@ -281,8 +335,9 @@ class Inbox:
         poller: Poller,
         land: Callable[[Tag, int], Landing],
         lost: Callable[[OSError], None],
+        is_prompt: bool = False,
     ) -> None:
-        self.heard = awake()
+        self.heard, self._is_prompt = awake(), is_prompt
         self._socket, self._seal, self._land, self._lost = sock, seal, land, lost
         self._head = memoryview(bytearray(_HEAD.size + seal.mark_size))
         self._views = [self._head]
@@ -296,6 +351,8 @@ class Inbox:
         return False
 
     def _on_ready(self) -> None:
+        if self._is_prompt:
+            self._socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_QUICKACK, 1)
         try:
             self._read()
         except Damaged as error:

@@ -26,6 +26,7 @@ from nearhit.team.groups import Groups, group_count
 from nearhit.team.lane import Handler, Lane
 from nearhit.team.links import Tag
 from nearhit.team.silence import Silence
+from nearhit.team.window import MACHINE_BYTES
 
 __all__ = ["PATIENCE", "Mesh", "MeshBroken", "Tag"]
 
@@ -81,6 +82,9 @@ class Mesh:
         ]
         self.bulk, self.control = self.lanes
         self.bulk.is_two_way = len(self.groups.all) > 1
+        if self.bulk.is_two_way and hosts:
+            far = {peer for peer, host in enumerate(hosts) if host != hosts[rank]}
+            self.bulk.limit(far, MACHINE_BYTES // (self.size - len(far)))
         self.silence = Silence(self, is_starved, is_serving)
 
     def open(self, dial: Callable[[int, int], object]) -> None:

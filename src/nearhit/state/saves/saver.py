@@ -192,7 +192,8 @@ class Saver:
     ) -> list[Staged]:
         """Deal the tiles out into packs that can travel side by side, if there are enough."""
         size = sum(as_array(tile).nbytes for tile in tiles.values())
-        most = MOST_PACKS if self._placement.spans_hosts else 1
+        on_this_link = sum(node.host == self._me.host for node in self.team)
+        most = max(MOST_PACKS // max(on_this_link, 1), 2) if self._placement.spans_hosts else 1
         count = max(min(most, size // LEAST_SPREAD_PACK, len(tiles)), 1)
         packs: list[Staged] = []
         self._rates.begin_save()
