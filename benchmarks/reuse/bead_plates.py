@@ -5,7 +5,8 @@
 Each seed draws the dose and the beads' density. The features have 300 millionths of the plate's
 density. Each scan is solved in this process: exactly, and through the cache on each route.
 `incremental` is one machine's default, `whole` its `--cache on`, `rounded` the route between
-machines, `offloaded` that on a disk, and `resumed` is `rounded` with the entries lost twice.
+machines, and `resumed` is `rounded` with the entries lost twice. On a disk, `offloaded` takes the
+place of `rounded`, and `forgetful` that of `incremental`.
 `ended` is `rounded` too, but planned for 80 iterations and then told to end after `--iterations`.
 Fails if a feature is over 10% off.
 """
@@ -23,7 +24,6 @@ from benchmarks.reuse.one_node import one_node
 from benchmarks.reuse.trials import Case, Outcome, Trial, on_each_core
 from nearhit.cache.policy.gates import DEFAULT_TOLERANCE
 from nearhit.engine.error_limits import CLOSING_ITERATIONS
-from nearhit.recon.job.memory import MemoryNeeds
 from nearhit.scans.volumes.drift import CONTRAST_LIMIT
 
 KINDS = {
@@ -35,7 +35,7 @@ KINDS = {
     "large": {"size": 512, "angles": 256, "slices": 128},
     "huge": {"size": 1024, "angles": 384, "slices": 256},
 }
-ROUTES = ("whole", "rounded", "incremental", "offloaded", "resumed", "ended")
+ROUTES = ("whole", "rounded", "incremental", "offloaded", "forgetful", "resumed", "ended")
 _USUAL_COUNTS = ("small=400", "deep=120", "cube=60")
 _CONTRAST = 3e-4
 _RESUMED_AFTER = (23, 50)  # iterations
@@ -53,13 +53,12 @@ def on_route(trial: Trial, route: str, cores: int = 1) -> Outcome:
 
 def solve_on_route(trial: Trial, route: str, cores: int = 1) -> tuple[np.ndarray, float]:
     """The cached volume, and its share of hits."""
-    problem, memory = trial.problem(auto=route == "incremental"), None
-    if route == "offloaded":
-        memory = MemoryNeeds.of(trial.geometry, 1, cores).least_memory
+    problem = trial.problem(auto=route in ("incremental", "forgetful"))
+    banded = route in ("offloaded", "forgetful")
     if route == "ended":
         problem = msgspec.structs.replace(problem, iterations=80, tolerance=DEFAULT_TOLERANCE)
-    streamed = route in ("rounded", "resumed", "ended")
-    with one_node(problem, trial.survey, trial.data_term, streamed, memory, cores) as engine:
+    streamed = route in ("rounded", "resumed", "ended", "offloaded")
+    with one_node(problem, trial.survey, trial.data_term, streamed, None, cores, banded) as engine:
 
         def disturb(iteration: int) -> None:
             if route == "resumed" and iteration in _RESUMED_AFTER:

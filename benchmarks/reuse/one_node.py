@@ -3,12 +3,14 @@
 import tempfile
 from collections.abc import Iterator
 from contextlib import ExitStack, closing, contextmanager
+from dataclasses import replace
 from pathlib import Path
 
 import numpy as np
 import xxhash
 
 from nearhit.backends.cpu.backend import CpuBackend
+from nearhit.backends.host.arrays import Form
 from nearhit.backends.host.hardware import Hardware
 from nearhit.engine.budget import Budget
 from nearhit.engine.iteration import Engine
@@ -36,8 +38,9 @@ def on_mesh(
 
 
 def budget_of(problem: Problem, nodes: int, cores: int, memory: int | None = None) -> Budget:
-    weights, cached = problem.tv_weights, problem.tolerance is not None
-    needs = MemoryNeeds.of(problem.geometry, nodes, cores, len(weights), cached)
+    form = Form.EXACT if problem.tolerance is None else Form.LEDGERS
+    form = Form.INCREMENTS if memory and problem.cache_must_pay else form
+    needs = MemoryNeeds.of(problem.geometry, nodes, cores, len(problem.tv_weights), form)
     return needs.budget(memory or 4 * needs.useful_memory, "memory")
 
 
@@ -49,10 +52,17 @@ def one_node(
     streamed: bool = False,
     memory: int | None = None,
     cores: int = 1,
+    banded: bool = False,
 ) -> Iterator[Engine]:
-    """With `streamed`, misses are decided early and sent from within the step."""
+    """With `streamed`, misses are decided early and sent from within the step.
+
+    If `banded`, it solves as it would on a disk, but keeps its arrays in memory, which is quicker.
+    """
     hardware = Hardware([cores], is_limited=streamed or memory is not None)
     mesh, budget = Mesh(0, ["one"]), budget_of(problem, 1, cores, memory)
+    if banded:
+        thick = {"window": 1 << 24, "band_rows": 64, "stack_block": 1 << 30, "streams": 0}
+        budget = replace(budget, **thick, stack=1 << 40, is_incremental=problem.cache_must_pay)
     with ExitStack() as stack:
         stack.callback(mesh.end, "done")
         engine = stack.enter_context(on_mesh(mesh, hardware, problem, survey, data_term, budget))

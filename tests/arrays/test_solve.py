@@ -101,15 +101,18 @@ def test_a_small_scan_is_solved_exactly_unless_the_cache_is_on(monkeypatch, tall
     assert [bool(tally.lookups) for tally in tallies] == [False, False, True]
 
 
-def test_a_solve_that_the_cache_would_push_onto_the_disk_is_exact(monkeypatch, tallies, tmp_path):
+def test_a_solve_is_exact_if_only_the_cache_would_push_it_onto_the_disk(
+    monkeypatch, tallies, tmp_path
+):
+    monkeypatch.setattr("nearhit.arrays.solving.machine_cores", lambda: 3)
     monkeypatch.delenv(ALWAYS_CACHE_VARIABLE)
     g = nearhit.Geometry(np.arange(0, 360, 30), 20, (60, 320), 128)
     frames = nearhit.Projector(g).forward(
         np.pad(np.full((40, 100, 100), 0.01), [(44,), (110,), (110,)])
     )
-    for memory in "2G", "600M":
+    for memory in "2G", "860M", "600M":
         nearhit.solve(frames, g, 16, memory=memory, work_dir=tmp_path)
-    assert [bool(tally.lookups) for tally in tallies] == [True, False]
+    assert [bool(tally.lookups) for tally in tallies] == [True, False, True]
 
 
 @pytest.mark.parametrize("bad", [{"cache": True}, {"cache": "on", "no_cache": True}], ids=str)

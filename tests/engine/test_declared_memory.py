@@ -35,5 +35,5 @@ def test_the_largest_node_allocates_the_planned_state(nodes, monkeypatch):
         largest |= sizes
     del largest["planes"]  # the stacks are scratch, whose width follows each iteration's rounding
     assert largest.pop("notes") < largest["owed"] / 4  # the plan's slack covers them
-    needs = MemoryNeeds.of(trial.geometry, nodes, 1, solves=len(WEIGHTS))
+    needs = MemoryNeeds.of(trial.geometry, nodes, 1, solves=len(WEIGHTS)).offloaded
     assert largest.total() == needs.changing + needs.kernels + needs.volume

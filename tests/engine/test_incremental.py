@@ -91,7 +91,7 @@ class Passes:
     ("jump", "kinds"), [(2, "EEiiiii"), (100, "EEiiEii"), (1e-3, "EEiiiEi"), (0, "EEiiiEE")]
 )
 def test_a_step_that_would_leave_the_range_of_half_floats_is_followed_by_a_refresh(jump, kinds):
-    solve = IncrementalSolve(passes := Passes([1, 1, 1, *[jump] * 4]), 1)
+    solve = IncrementalSolve(passes := Passes([1, 1, 1, *[jump] * 4]), 1, 80)
     for done in range(50, 57):
         solve.step(done, 1.0, False)
         solve.judge(solve.measure(), done + 1, 80)

@@ -10,13 +10,14 @@ import numpy as np
 import pytest
 
 from benchmarks.reuse.trials import Case, Trial
-from nearhit.backends.cpu.misses import Misses, NearMisses
+from nearhit.backends.cpu.misses import CodedMisses, Misses
 from nearhit.backends.cpu.trends import ANSWERS, INPUTS
 from nearhit.cache.local.codes import PIECE, WHOLE, Damaged, Table, kept_bytes, pass_rows
 from nearhit.cache.policy.rounding import Bits
 from nearhit.cache.turns import gate
 from nearhit.cache.turns.planner import Planner
 from nearhit.engine import reuse
+from nearhit.engine.backend import Rounding
 from nearhit.lamino.operators.planes import Planes, from_pieces
 from nearhit.lamino.operators.ztransform import ZTransform
 from nearhit.team.mesh import MeshBroken
@@ -61,7 +62,8 @@ def test_a_cached_sweep_keeps_each_weight_on_its_course(way, weights, monkeypatc
     monkeypatch.setattr(gate, "_SHARE_OF_DETAIL", 10.0)  # so that ringing still ends the turns
     trial = trial_of(Case("particles", 64))
     volumes, tally = on_team(trial, way, tv_weights=weights)
-    assert "".join(tally.hits).count("1") > 0.13 * len("".join(tally.hits))
+    hits = "".join(tally.hits)
+    assert "1" not in hits if "offloaded" in way else hits.count("1") > 0.13 * len(hits)
     assert tally.lookups + tally.bypassed == 2 * len("".join(tally.hits))
     for volume, weight in zip(volumes, weights, strict=True):
         assert distance(volume, exact(trial, weight)) < 0.005
@@ -103,11 +105,9 @@ def test_a_step_that_is_too_long_is_shortened_as_in_the_exact_solve(way, monkeyp
 
 def entries_of(passes):
     """This node's rows of the planes that the results are for."""
-    entries, rows = passes.entries, []
-    for band in entries.held_rows.bands(read=True, write=False):
-        pieces = band.reshape(*band.shape[:2], -1, kept_bytes(PIECE, WHOLE))[..., : 4 * PIECE]
-        rows.append(pieces.copy().view(np.float32).reshape(*band.shape[:2], -1))
-    return np.concatenate(rows, 1)
+    held = passes.entries.held_rows
+    pieces = held.reshape(*held.shape[:2], -1, kept_bytes(PIECE, WHOLE))[..., : 4 * PIECE]
+    return pieces.copy().view(np.float32).reshape(*held.shape[:2], -1)
 
 
 @pytest.mark.parametrize("way", ["shared", "streamed"])
@@ -144,34 +144,54 @@ def test_by_the_true_planes_no_hit_is_outside_the_tolerance(way, wrongly, monkey
 
 
 def slow_node(monkeypatch):
-    operate = NearMisses._operate
+    answer = CodedMisses._answer
 
     def slowly(misses, *arguments):
         time.sleep(0.01 * (misses._local.team.rank == 1))
-        operate(misses, *arguments)
+        return answer(misses, *arguments)
 
-    monkeypatch.setattr(NearMisses, "_operate", slowly)
+    monkeypatch.setattr(CodedMisses, "_answer", slowly)
 
 
-@between_machines
-def test_a_slow_nodes_answers_are_added_to_every_band_once(way, monkeypatch):
+@pytest.mark.parametrize("way", ["offloaded", "offloaded and streamed"])
+def test_a_slow_nodes_answers_keep_an_offloaded_gradient_true(way, monkeypatch):
+    """A finely rounded one is that of the last `ahead`."""
+    trial = trial_of(USUAL)
+    ahead, total = np.zeros((2, *trial.data_term.shape), np.float32)
+    monkeypatch.setattr(
+        "nearhit.engine.offloaded.Rounding", lambda *_, **__: Rounding(Bits(16, 16))
+    )
+    slow_node(monkeypatch)
+
+    def each(engine, iteration):
+        if iteration == 29:
+            ahead[engine.backend.local.rows] = engine.backend.arrays()["ahead0"]
+        if iteration == 30:
+            total[engine.backend.local.rows] = engine.solves[0].passes.gradient
+
+    on_team(trial, way, each=each)
+    gradient = solves_operator(trial.geometry).normal(ahead)
+    assert abs(total + trial.data_term - gradient).max() < 1e-5 * abs(gradient).max()
+
+
+def test_a_slow_nodes_answers_are_added_to_every_band_once(monkeypatch):
     """A finely rounded total is the gradient at the held inputs."""
     trial, g = trial_of(USUAL), trial_of(USUAL).geometry
     total = np.zeros_like(trial.data_term)
     held = np.zeros((g.convolved_planes, g.n, 2 * g.n), np.float32)
     monkeypatch.setattr("nearhit.cache.policy.rounding.fewest_bits", lambda *_: Bits(16, 16))
-    monkeypatch.setattr("nearhit.backends.cpu.misses.NearMisses._units", lambda *_: None)
+    plain = property(lambda _: None, lambda *_: None)
+    monkeypatch.setattr(CodedMisses, "_units", plain, raising=False)
     slow_node(monkeypatch)
 
     def each(engine, iteration):
         local = engine.backend.local
         if iteration == 30:
-            engine.backend.arrays()  # which brings the rows on disk up to date
             entries = engine.solves[0].passes.entries
             total[local.rows] = values_of(entries.gradient, entries.gradient_rows)
             held[:, local.rows] = entries_of(engine.solves[0].passes)
 
-    tally = on_team(trial, way, each=each).tally
+    tally = on_team(trial, "streamed", each=each).tally
     assert tally.hit_rate > 0.1
     planes, gradient = np.array([from_pieces(plane) for plane in held]), np.empty_like(total)
     operator = solves_operator(g)
@@ -181,7 +201,11 @@ def test_a_slow_nodes_answers_are_added_to_every_band_once(way, monkeypatch):
     assert abs(total + trial.data_term - gradient).max() < 1e-5 * abs(gradient).max()
 
 
-def test_an_offloaded_solve_sends_as_little_and_waits_for_all_no_more_often():
+def test_an_offloaded_solve_sends_as_little_and_waits_for_all_no_more_often(monkeypatch):
+    """As one in memory that has neither hits nor trends."""
+    monkeypatch.setattr("nearhit.backends.cpu.entries.Trends", lambda *_: None)
+    monkeypatch.setattr(gate, "FIRST_LEAD", 100)
+
     def figures(way):
         """From iteration 10 to 29, on the middle node."""
         calls, halos, sent = Counter(), set(), []
@@ -205,18 +229,19 @@ def test_an_offloaded_solve_sends_as_little_and_waits_for_all_no_more_often():
 
         tally = on_team(trial_of(USUAL), way, each=each).tally
         assert tally.near_misses == tally.lookups - tally.hits_local
-        assert +calls == {"allreduce": 2 * 20}  # the sums, and whether an entry is damaged
+        # The sums, and in memory whether an entry is damaged.
+        assert +calls == {"allreduce": 20 if "offloaded" in way else 2 * 20}
         assert halos == {np.dtype(np.uint8)}
         return sent[29] - sent[9]
 
     in_memory = figures("streamed")
-    assert max(figures("offloaded"), figures("offloaded and streamed")) < 1.25 * in_memory
+    assert max(figures("offloaded"), figures("offloaded and streamed")) < 1.1 * in_memory
 
 
 @pytest.mark.parametrize(
     ("way", "where", "bits"),
     [
-        *((way, 7, 1) for way in ("shared", "streamed", "partly offloaded")),
+        *((way, 7, 1) for way in ("shared", "streamed")),
         ("shared", slice(None), 0x7F),  # enough to show in the volume, were it built on
     ],
 )
@@ -233,8 +258,8 @@ def test_a_damaged_entry_is_computed_again(where, bits, what, way, caplog):
         if what == "total":
             solve.entries.gradient_rows[5, 2, where] ^= bits
         rows = {"input": solve.entries.held_rows, "debt": solve.entries.dues_rows}
-        for band in rows[what].bands(read=True, write=True) if what in rows else ():
-            band[:, 0, where] ^= bits
+        if what in rows:
+            rows[what][:, 0, where] ^= bits
         for owed in solve.entries.owed.values() if what == "owner" else ():
             owed[5, where] ^= bits
 
@@ -244,6 +269,20 @@ def test_a_damaged_entry_is_computed_again(where, bits, what, way, caplog):
     assert caplog.text.count("did not match its checksum") == 3  # once on each node
     assert len(tally.hits) == USUAL.iterations and "1" in "".join(tally.hits[-5:])
     assert tally.near_misses <= tally.lookups - tally.hits_local
+
+
+@pytest.mark.parametrize("what", ["remainders", "owed"])
+def test_damage_to_what_an_offloaded_solve_carries_is_followed_by_a_refresh(what):
+    def damage(engine, iteration):
+        if (iteration, engine.team.rank) == (15, 1):
+            passes = engine.solves[0].passes
+            for array in passes.remainders if what == "remainders" else passes.owed.values():
+                array[..., 7] ^= 0x7F
+
+    trial = trial_of(USUAL)
+    volumes, tally = on_team(trial, "partly offloaded", each=damage)
+    assert distance(volumes[0], exact(trial)) < 0.005
+    assert tally.bypassed == 2 * trial.geometry.convolved_planes  # with the step from zero
 
 
 @pytest.mark.parametrize("end", ["held", "owned"])

@@ -24,5 +24,5 @@ def test_a_cached_solve_through_relays_hits_and_keeps_its_course(way, monkeypatc
     trial = Trial(Case("particles", 64, iterations=30))
     (found,), tally = on_team(trial, way, 5)
     exact = trial.solve_all([1.0])[0][0]
-    assert "1" in "".join(tally.hits)
+    assert ("1" in "".join(tally.hits)) == ("offloaded" not in way)
     assert np.linalg.norm(found - exact) < 0.005 * np.linalg.norm(exact)

@@ -37,7 +37,7 @@ all_on_disk = cache(solve)
         (1, {"stack": 40_000, "stack_block": 0}),
         (2, {"stack": 1 << 30}),
         (2, {"stack": 20_000, "stack_block": 0, "exchanges": Exchanges(planes=60_000)}),
-        (2, {"exchanges": Exchanges(planes=0), "held_ring": 0}),
+        (2, {"exchanges": Exchanges(planes=0)}),
         (1, {"arrays": 1 << 30, "rows_kept": 22, "joined_rows": 9}),
         (2, {"arrays": 1 << 30, "joined_rows": 9}),
     ],

@@ -28,7 +28,7 @@ def nothing(*_, **__):
 
 
 class PlainBackend:
-    steps_on_host = True
+    steps_on_host, steps_on_disk = True, False
     allocate = prepare = release = nothing
 
     def __init__(self, trial):

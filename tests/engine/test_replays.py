@@ -73,7 +73,7 @@ def test_they_save_most_writes_of_the_state(monkeypatch):
         return sum(written)
 
     def noting(pipeline, step, changed):
-        written.append(changed[0])
+        written.append(changed[0] and len(changed) > 1)  # the remainders go by themselves
         give(pipeline, step, changed)
 
     written, give = [], RowPipeline.give
@@ -89,7 +89,7 @@ def test_the_plan_has_disk_for_the_stacks_that_every_solve_keeps(band_rows, monk
         return file
 
     def thin(budget, way):
-        budget = replace(spent(budget, way), band_rows=band_rows, held_block=0, stack_block=0)
+        budget = replace(spent(budget, way), band_rows=band_rows, stack_block=0)
         planned.append(MemoryNeeds.of(trial().geometry, 1, 1, solves=3).scratch_disk(budget))
         return budget
 

@@ -23,4 +23,4 @@ def test_it_hits_again_and_ends_at_the_exact_volume(way, at, ahead):
     (volume,), tally = on_team(trial, way, each=each)
     exact = trial.solve_all([1.0])[0][0]
     assert np.linalg.norm(volume - exact) < 0.002 * np.linalg.norm(exact)
-    assert "1" in "".join(tally.hits[at:])
+    assert ("1" in "".join(tally.hits[at:])) == ("offloaded" not in way)

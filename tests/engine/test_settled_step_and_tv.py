@@ -40,7 +40,7 @@ def test_measuring_the_step_takes_no_volume_that_the_budget_lacks(way, tolerance
     )
     assert on_team(trial, way, tolerance=tolerance).tally.shortening < 0.8
     names -= {"data", "kernels", "notes", "owed"}  # every solve has these
-    assert names <= {"ahead0", "volume0", "dual0", "gradient"}
+    assert names <= {"ahead0", "volume0", "dual0", "gradient", "remainders"}
 
 
 def test_a_tv_weight_that_the_dual_cannot_hold_is_refused_with_one_that_it_can(tmp_path):

@@ -292,22 +292,17 @@ def _(module):
 
     @around(module.Cached, "step")
     def _(step, self, *arguments):
-        stepper, fresh = self._stepper, any(each.plan.fresh for each in self._used)
-        if RIG in os.environ and (fresh or not hasattr(stepper, "computed")):
-            stepper.computed = -stepper.data_term.astype(float)
-        stepper.local.adding = self._used, getattr(stepper, "computed", None)
-        try:
+        with _adding(self, self._used, any(each.plan.fresh for each in self._used)):
             return step(self, *arguments)
-        finally:
-            del stepper.local.adding
 
     @around(module, "results_of")
     def _(results, local, used, order):
         stepping, computed = getattr(local, "adding", (None, None))
         for band, answers in zip(order, results(local, used, order), strict=True):
-            if used is stepping and computed is not None:  # or it is a replay
+            if used == stepping and computed is not None:  # or it is a replay
                 change = np.empty(computed[local.cuts[band]].shape, np.float32)
-                trends = used and used[0]._entries.trends  # which a reading of the answers moves
+                entries = used and getattr(used[0], "_entries", None)
+                trends = entries and entries.trends  # which a reading of the answers moves
                 kept = trends.held[1][:, local.cuts[band]] if trends else np.empty(0)
                 before = kept.copy()
                 local.z.adjoint(answers, change)
@@ -317,12 +312,41 @@ def _(module):
 
     @around(module.Cached, "finished")
     def _(finished, self, band):
-        """The rows of the total that the step has used, even if it postpones their write."""
         if RIG in os.environ and band.total is not None:
             self.used_damage |= _is_off(self, band.total, band.rows)
         finished(self, band)
 
     module.Cached.used_damage = False
+
+
+@on_import("nearhit.backends.cpu.offloaded")
+def _(module):
+    @around(module.Offloaded, "step")
+    def _(step, self, *arguments):
+        used = [self._used] if self._used else []
+        with _adding(self, used, not used or used[0].rounding.is_refresh):
+            return step(self, *arguments)
+
+    @around(module._Planes, "follow")
+    def _(follow, self, fista, band, steps):
+        """The rows of the total that the step has used, even if it postpones their write."""
+        if RIG in os.environ:
+            self._solve.used_damage |= _is_off(self._solve, band.total, band.rows)
+        follow(self, fista, band, steps)
+
+    module.Offloaded.used_damage = False
+
+
+@contextmanager
+def _adding(passes, used, fresh):
+    stepper = passes._stepper
+    if RIG in os.environ and (fresh or not hasattr(stepper, "computed")):
+        stepper.computed = -stepper.data_term.astype(float)
+    stepper.local.adding = used, getattr(stepper, "computed", None)
+    try:
+        yield
+    finally:
+        del stepper.local.adding
 
 
 @on_import("nearhit.backends.cpu.fista")
@@ -360,21 +384,42 @@ def _(module):
         and still be the sum of what was computed."""
         if RIG not in os.environ:  # the checksums suit only small jobs
             return step(self, *arguments, **options)
-        passes, fista = self.passes, self.passes._stepper.fista
-        fista.passes, fista.taken = weakref.ref(passes), set()
-        total, recorded = passes.entries.gradient_rows, vars(passes).get("recorded")
-        reach("reuse", total)
-        sums = step(self, *arguments, **options)
-        changed = vars(fista).pop("taken") != recorded
+        passes = self.passes
+        reach("reuse", passes.entries.gradient_rows)
+        sums, changed = _watched(passes, lambda: step(self, *arguments, **options))
         if not passes._has_total:  # an exact step, which neither has hits nor leaves a total
             assert not self.planner.hits or not self.planner.hits[-1].any()
             vars(passes).pop("recorded", None)
             return sums
         _record_total(passes)
-        if recorded is not None and self.planner._since_fresh > 1:  # near misses build on it too
+        if changed is not None and self.planner._since_fresh > 1:  # near misses build on it too
             is_off, hits = int(changed or passes.used_damage), int(self.planner.hits[-1].sum())
             note("reuse", misfits=[is_off] * max(hits, is_off))
         return sums
+
+
+@on_import("nearhit.engine.offloaded")
+def _(module):
+    @around(module.OffloadedSolve, "step")
+    def _(step, self, *arguments, **options):
+        """The same for a total on disk. Every plane of a step that is no refresh builds on it."""
+        if RIG not in os.environ:
+            return step(self, *arguments, **options)
+        reach("reuse", [*self.passes.gradient, *self.passes.remainders[0]])
+        sums, changed = _watched(self.passes, lambda: step(self, *arguments, **options))
+        _record_total(self.passes)
+        if changed is not None and self._used and not self._used.is_refresh:
+            note("reuse", misfits=[int(changed or self.passes.used_damage)] * self._planes)
+        return sums
+
+
+def _watched(passes, step):
+    """The step's result, and whether it found another total than was recorded, if one was."""
+    fista, recorded = passes._stepper.fista, vars(passes).get("recorded")
+    fista.passes, fista.taken = weakref.ref(passes), set()
+    sums = step()
+    changed = vars(fista).pop("taken") != recorded
+    return sums, None if recorded is None else changed
 
 
 def _row_checksums(total, first=0):
@@ -382,7 +427,7 @@ def _row_checksums(total, first=0):
 
 
 def _record_total(passes):
-    total = passes.entries.gradient_rows
+    total = passes.entries.gradient_rows if hasattr(passes, "entries") else passes.gradient
     passes.recorded = _row_checksums(total)
     if passes._stepper.fista._postponed:
         note("path", name="postponed writes")
@@ -392,7 +437,8 @@ def _record_total(passes):
 
 def _is_off(passes, total, rows):
     stepper = passes._stepper
-    error = abs(_values_of(total, passes.entries.gradient) - stepper.computed[rows]).max()
+    values = _values_of(total, passes.entries.gradient) if hasattr(passes, "entries") else total
+    error = abs(values - stepper.computed[rows]).max()
     return not error <= 1e-3 * abs(stepper.data_term).max()
 
 

@@ -144,7 +144,7 @@ def test_no_promise_is_broken_with_wide_planes(play, path, setting):
 
 
 def test_damage_on_disk_costs_a_streaming_solve_only_time(play):
-    faults = ("flip_scratch", "held"), ("flip_scratch",)
+    faults = ("flip_scratch", "remainders"), ("flip_scratch",)
     large = {"memory": "1G", "offload": "streams", "wide_planes": True}
     outcome = play(Scenario(faults, sockets=True, cached=True, clients=0, **large))
     assert not outcome.violations, summary(outcome.violations)

@@ -294,10 +294,10 @@ def _act_wide(note):
 
     @on_import("nearhit.backends.cpu.misses")
     def _(module):
-        @around(module.NearMisses, "_operate")
-        def _(operate, *arguments):
+        @around(module.CodedMisses, "_answer")
+        def _(operate, *arguments, **options):
             time.sleep(0.02 * (history.node() == "node1"))
-            operate(*arguments)
+            return operate(*arguments, **options)
 
     @on_import("nearhit.engine.reuse")
     def _(module):
@@ -306,10 +306,18 @@ def _act_wide(note):
             if len(self.passes._local.cuts) > 1:
                 took("bands")
             coming = self.passes._coming
-            if coming and coming.trip and self.passes._local.store.is_on_disk:
-                took("offloaded streams")
             if coming and coming.trip:
                 took("streams")
+            return step(self, *arguments, **options)
+
+    @on_import("nearhit.engine.offloaded")
+    def _(module):
+        @around(module.OffloadedSolve, "step")
+        def _(step, self, *arguments, **options):
+            took("bands")
+            if (made := self.passes._made) and made.trip:
+                took("streams")
+                took("offloaded streams")
             return step(self, *arguments, **options)
 
 

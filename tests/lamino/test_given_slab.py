@@ -8,6 +8,7 @@ import pytest
 
 from benchmarks import layered_scans, plain_scans, thick_slabs, thin_slabs, varied_scans
 from benchmarks.geometry_checks import right_geometry, verdict
+from nearhit.backends.host.arrays import Form
 from nearhit.checks.geometry.examine import Given
 from nearhit.lamino.geometry import make_geometry
 from nearhit.lamino.simulation import projector
@@ -146,7 +147,7 @@ def test_a_scan_is_examined_within_the_memory_allowed(size, count, tilt):
         peak = tracemalloc.get_traced_memory()[1]
     finally:
         tracemalloc.stop()
-    assert peak < MemoryNeeds.of(geometry, 1, 1, 1, False).examining
+    assert peak < MemoryNeeds.of(geometry, 1, 1, 1, Form.EXACT).examining
 
 
 @pytest.mark.parametrize("pitch, tilt", [(14, 34), (18, 33), (9.5, 28)])

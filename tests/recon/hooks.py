@@ -55,7 +55,7 @@ def spent(budget, way):
     if "offloaded" in way:
         on_disk = dict.fromkeys(["arrays", "kernels", "data", "stack", "snapshot"], 0)
         budget = replace(budget, window=1 << 20, band_rows=3, postponed=2, roomy=False, **on_disk)
-        budget = replace(budget, held_block=1 << 17, held_ring=1 << 18, stack_block=1 << 15)
+        budget = replace(budget, stack_block=1 << 15)
     if "partly" in way:
         budget = replace(budget, arrays=1 << 30, rows_kept=7, joined_rows=6)
     return budget
@@ -129,6 +129,8 @@ def install(
                 _await_save(saving[0])
                 if on_disk:
                     _spoil(backend.store.pager, on_disk)
+                elif backend.steps_on_disk:  # its first row, which may be in memory
+                    self.solves[0].passes.remainders[0][0, 0, 0] ^= 1
                 else:
                     self.solves[0].passes.entries.gradient_rows[0, 0, 0] ^= 1
                 if on_disk and again:  # a bad spot, which spoils whatever is written there

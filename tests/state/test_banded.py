@@ -44,10 +44,6 @@ def test_what_is_written_along_one_axis_is_read_along_the_other(
                 np.testing.assert_array_equal(room[: len(group)], expected[group])
                 write(number, 2 * room)
         expected *= 2
-        some, more = np.array([7, 1, 2]), np.float32([3, 4, 5])[:, None, None, None]
-        expected[some] += more
-        for view, packed in array.update(some, True, 200_000):
-            view[slice(None) if packed else some] += more
         for view, band in zip(array.bands(read=True, write=False), BANDS, strict=True):
             np.testing.assert_array_equal(view, expected[:, band])
     assert not list(tmp_path.iterdir())

@@ -7,6 +7,7 @@
 | [entries-on-disk](entries-on-disk.md) | A separate table for entries on disk | 0.1.0 | Replaced: Wholly, by [one-path](../iteration/one-path.md) |
 | [entries-on-other-nodes](entries-on-other-nodes.md) | Cache-only nodes hold copies for an offloaded job | 0.1.0 | Replaced: Wholly, by [one-path](../iteration/one-path.md) |
 | [exact-on-one-machine](exact-on-one-machine.md) | On one machine an offloaded job is exact by default, since the cache's own arrays cost more bytes than its rounding saves | 0.6.0 | stands |
+| [no-ledger-on-disk](no-ledger-on-disk.md) | An offloaded cached solve keeps only its gradient and rounds its steps, since ledgers cost more bytes than their hits save | 0.6.0 | stands |
 | [offloaded-planes-in-memory](offloaded-planes-in-memory.md) | An offloaded solve keeps its planes in memory before its state, exchanges them in lanes, and streams them if most of the state fits | 0.4.0 | stands |
 | [offloading-the-small-state](offloading-the-small-state.md) | One pass over the state, which also makes the next misses | 0.2.0 | Replaced: Its paging, by [band-pipeline](band-pipeline.md) |
 | [offloading](offloading.md) | Page the state in bands of rows, by direct I/O | 0.1.0 | Replaced: Its routes, by [one-path](../iteration/one-path.md) |

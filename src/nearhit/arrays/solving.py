@@ -3,6 +3,7 @@
 import os
 from collections.abc import Sequence
 from contextlib import closing
+from functools import partial
 from pathlib import Path
 
 import numpy as np
@@ -21,6 +22,7 @@ from nearhit.arrays.instrument import (
 )
 from nearhit.arrays.problem import make_problem
 from nearhit.backends.alone import engine_alone
+from nearhit.backends.host.arrays import Form
 from nearhit.backends.host.backend import HostBackend
 from nearhit.backends.host.data_term import DataTerm
 from nearhit.backends.host.levelling import fit_levels
@@ -35,7 +37,7 @@ from nearhit.lamino import geometry as model
 from nearhit.lamino.solver.levels import Levels
 from nearhit.lamino.solver.placing import OnGrid, Place
 from nearhit.lamino.solver.survey import DEFAULT_TV_WEIGHT, DEFAULT_WEIGHTING
-from nearhit.recon.job.memory import Instrument, MemoryNeeds
+from nearhit.recon.job.memory import Instrument, MemoryNeeds, form_on_one_machine
 from nearhit.recon.job.volume_rows import Rows
 from nearhit.scans.volumes.spec import VolumeSpec
 from nearhit.scans.volumes.writing import Block
@@ -167,8 +169,7 @@ def _with_store(
     work_dir: str | os.PathLike[str] | None,
 ) -> tuple[Problem, BandStore]:
     """The problem is exact if the cache must pay, and lacks the memory for that."""
-    g, cached = problem.geometry, problem.tolerance is not None
-    needs = MemoryNeeds.of(g, 1, cores, cached=cached, instrument=instrument)
+    g = problem.geometry
     if memory is None:
         unused = machine_memory() - psutil.Process().memory_info().rss
         result = 4 * g.nz * length(g.crop) ** 2
@@ -176,9 +177,14 @@ def _with_store(
     else:
         limit = parse_size(memory) if isinstance(memory, str) else count("memory", memory)
         whose = "`memory`"
-    if problem.cache_must_pay and limit < needs.iterating_memory:
-        problem = replace(problem, tolerance=None)
-        needs = MemoryNeeds.of(g, 1, cores, cached=False, instrument=instrument)
+    needs_in = partial(MemoryNeeds.of, g, 1, cores, 1, instrument=instrument)
+    form = Form.EXACT if problem.tolerance is None else Form.LEDGERS
+    if form is Form.LEDGERS and problem.cache_must_pay:
+        form = form_on_one_machine(needs_in, limit, is_limited=False)
+    problem, needs = (
+        replace(problem, tolerance=None) if form is Form.EXACT else problem,
+        needs_in(form),
+    )
     budget = needs.budget(max(limit, 0), whose)
     if work_dir is None and budget.window:
         raise NearhitError(

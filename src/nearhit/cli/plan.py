@@ -2,7 +2,7 @@
 
 import dataclasses
 import json
-from typing import TYPE_CHECKING, Annotated, Any, Literal
+from typing import TYPE_CHECKING, Annotated, Any, Literal, NamedTuple
 
 from typer import Option
 
@@ -18,6 +18,7 @@ from nearhit.recon.job.options import (
     parse_axis,
     parse_region,
 )
+from nearhit.scans.sample_width import slices_in
 from nearhit.scans.slab import parse_slices
 from nearhit.scans.source import ScanSource
 
@@ -52,8 +53,9 @@ def plan(
         Option(min=1, max=_MOST, help="Cores of each node.", show_default="8, if --nodes is given"),
     ] = None,
     slices: Annotated[
-        str, Option(metavar="N|all", help="Thickness of the volume, as for recon.")
-    ] = "all",
+        str | None, Option(metavar="N|all", help="As for recon.", show_default="all")
+    ] = None,
+    thickness: Annotated[str | None, Option(metavar="24|120um", help="As for recon.")] = None,
     region: Annotated[str | None, Option(metavar="X0:X1,Y0:Y1", help="As for recon.")] = None,
     approximate_region: Annotated[
         bool, Option("--approximate-region", help="As for recon.")
@@ -83,13 +85,13 @@ def plan(
 ) -> None:
     """Say how much memory and disk each node needs. `recon` makes the same check."""
     column = given_column(parse_axis(rotation_axis))
-    is_cached = cache_mode(cache, no_cache) != "off"
-    angles, height, width, axis, gaps, decoding, source = _views(source, shape, column, align)
-    thickness = None if (given := parse_slices(slices)) == "all" else given
-    if thickness is not None and not 1 <= thickness <= _MOST:
-        raise NearhitError(f"--slices must be 1 to {_MOST} or all, not {slices}")
+    mode = cache_mode(cache, no_cache)
+    views = _views(source, shape, column, align)
+    angles, height, width, axis, gaps, decoding, source, _ = views
+    count = _slices(slices, thickness, views)
     stripes = stripes or bool(source and source.remove_stripe_method != "none")
 
+    from nearhit.backends.host.arrays import Form
     from nearhit.cluster.resources import (
         default_nodes,
         machine_cores,
@@ -97,12 +99,13 @@ def plan(
         share_cores,
         size_text,
     )
+    from nearhit.engine.budget import ANY_ROOM
     from nearhit.jobs.queue.room import check_copies
     from nearhit.lamino.geometry import Geometry, default_slices, is_off_centre_arc, make_geometry
     from nearhit.lamino.solver.grid import blur_rim
     from nearhit.lamino.solver.survey import Survey, choose_grid, wide_grid
     from nearhit.lamino.solver.zoom import MOST_NODES, Region, plan_zoom
-    from nearhit.recon.job.memory import Instrument, MemoryNeeds
+    from nearhit.recon.job.memory import Instrument, MemoryNeeds, form_on_one_machine
     from nearhit.recon.job.region_memory import needs_with_zoom
     from nearhit.recon.queue.capacity import corner_share, saves_disk, with_disks
     from nearhit.scans.prepare.preparer import chain_for, rows_beside
@@ -123,11 +126,11 @@ def plan(
     more_rows = rows_beside(source) if source else 0
     rim = blur_rim(detector_blur / factor, lamino_angle, width)
 
-    def plan_for(axis: float, any_roll: bool = False) -> tuple[Geometry, MemoryNeeds]:
+    def plan_for(axis: float, form: Form, any_roll: bool = False) -> tuple[Geometry, MemoryNeeds]:
         grid, offset = choose_grid(
             Survey(None, 0, 0) if fits else cut, angles, lamino_angle, width, axis
         )
-        nz = default_slices(height, lamino_angle) if thickness is None else thickness
+        nz = default_slices(height, lamino_angle) if count is None else count
         nz += 2 * rim
         geometry = make_geometry(
             angles, lamino_angle, height, width, axis, nz, grid=grid, roll_degrees=roll,
@@ -140,7 +143,7 @@ def plan(
         zoom = plan_zoom(geometry, zoomed) if zoomed else None
         moves = bool(align or chain.moves or zoom)
         instrument = Instrument(chain, moves, align, ray_weights == "counts", more_rows)
-        job = is_cached, stripes, filled, factor, decoding, instrument
+        job = form, stripes, filled, factor, decoding, instrument
 
         def needs_of(solved: Geometry, solves: int) -> MemoryNeeds:
             return MemoryNeeds.of(solved, nodes, cores, solves, *job)
@@ -149,10 +152,17 @@ def plan(
         needs = dataclasses.replace(needs, is_warm=bool(initial))
         return geometry, needs.with_encryption() if may_span_machines else needs
 
-    geometry, needs = plan_for(width / 2 if axis is None else axis)
+    middle, form = (
+        width / 2 if axis is None else axis,
+        Form.EXACT if mode == "off" else Form.LEDGERS,
+    )
+    if mode == "auto" and (nodes == 1 or not may_span_machines):
+        limit = parse_size(memory) if memory else ANY_ROOM
+        form = form_on_one_machine(lambda each: plan_for(middle, each)[1], limit, bool(memory))
+    geometry, needs = plan_for(middle, form)
     # `recon` may find the axis at the edge, and solve twice the width. A roll takes a small solve.
     axes = (width / 2, 0.0) if axis is None else (axis,)
-    least = max(plan_for(each, rotation_axis_roll is None)[1].least_memory for each in axes)
+    least = max(plan_for(each, form, rotation_axis_roll is None)[1].least_memory for each in axes)
     full = max(needs.memory, needs.least_memory)  # a small job needs the most before its solve
     budget = needs.budget(parse_size(memory) if memory else full, "--memory")
     area = (geometry.crop.stop - geometry.crop.start) ** 2
@@ -162,7 +172,7 @@ def plan(
     if zoomed and (zoom := plan_zoom(geometry, zoomed)):
         geometry = zoom.fine
     rows = [
-        ("state", needs.state, "solver state"),
+        ("state", (needs.offloaded if budget.window else needs).state, "solver state"),
         ("memory", full, "memory for full speed"),
         (
             "iterating_memory",
@@ -181,14 +191,16 @@ def plan(
         from nearhit.lamino.operators.planes import Planes
 
         operator, owned = Planes(geometry), -(-geometry.convolved_planes // nodes)
-        on_card = is_cached and (nodes > 1 or cache == "on")  # one GPU solves exactly by default
+        on_card = mode != "off" and (
+            nodes > 1 or cache == "on"
+        )  # one GPU solves exactly by default
         room = full_room(operator, needs.rows, owned, tv_weights, on_card)
         rows.append(("gpu_memory", room, "GPU memory for full speed"))
         rows.append(("least_gpu_memory", least_room(operator, tv_weights), "least GPU memory"))
     output = tv_weights * 4 * area * (geometry.nz - 2 * rim)
     if as_json:
         facts: dict[str, object] = {"grid": [geometry.nz, geometry.n, geometry.n], "output": output}
-        facts |= {"cores": budget.threads.rows, "cache": needs.cached}
+        facts |= {"cores": budget.threads.rows, "cache": form is not Form.EXACT}
         print(json.dumps(facts | {key: size for key, size, _ in rows}))
         return
     print(f"Solved grid {geometry.n}×{geometry.n}×{geometry.nz}, output {size_text(output)}.")
@@ -206,13 +218,36 @@ def plan(
         print("With one node nothing is saved.")
 
 
+class _Views(NamedTuple):
+    """What a plan needs of a scan. The rows, columns and axis are a prepared frame's."""
+
+    angles: "np.ndarray"
+    height: int
+    width: int
+    axis: float | None
+    gaps: float = 0.0
+    decoding_bytes: int = 0
+    source: ScanSource | None = None
+    """With its corrections."""
+    pixel_size: float | None = None
+
+
+def _slices(slices: str | None, thickness: str | None, views: _Views) -> int | None:
+    """Those that the user asks for. None is all."""
+    if slices and thickness:
+        raise NearhitError("--thickness chooses the slices, so leave out --slices")
+    factor = views.source.bin_factor if views.source else 1
+    count = slices_in(thickness, views.pixel_size, factor) if thickness else parse_slices(slices)
+    if isinstance(count, int) and not 1 <= count <= _MOST:
+        given = f"--thickness must be 1 to {_MOST} slices" if thickness else None
+        raise NearhitError(f"{given or f'--slices must be 1 to {_MOST} or all'}, not {count}")
+    return count if isinstance(count, int) else None
+
+
 def _views(
     source: ScanSource | None, shape: tuple[int, int, int] | None, axis: float | None, aligns: bool
-) -> tuple["np.ndarray", int, int, float | None, float, int, ScanSource | None]:
-    """The angles, a prepared frame's rows, columns, axis and share of gaps, and `decoding_bytes`.
-
-    Last comes the source with its corrections. A shape means an even turn, and no gaps.
-    """
+) -> _Views:
+    """A `shape` means an even turn, and no gaps."""
     if source and not shape:
         from nearhit.checks.instrument import corrected
         from nearhit.recon.job.synthetic import open_any
@@ -223,15 +258,8 @@ def _views(
             scan = corrected(opened, checks=False, aligns=aligns)
             gaps = wide_share(scan, Preparer(scan.source, scan.references()))
             column = None if axis is None else scan.axis(axis)
-            return (
-                scan.angles,
-                scan.height,
-                scan.width,
-                column,
-                gaps,
-                scan.decoding_bytes,
-                scan.source,
-            )
+            frames = scan.angles, scan.height, scan.width, column, gaps
+            return _Views(*frames, scan.decoding_bytes, scan.source, scan.pixel_size)
     if source or not shape:
         raise NearhitError("name either a scan or --shape ANGLES ROWS COLUMNS")
     if not 1 <= min(shape) <= max(shape) <= _MOST:
@@ -239,12 +267,4 @@ def _views(
 
     import numpy as np
 
-    return (
-        np.linspace(0, 2 * np.pi, shape[0], endpoint=False),
-        shape[1],
-        shape[2],
-        axis,
-        0.0,
-        0,
-        None,
-    )
+    return _Views(np.linspace(0, 2 * np.pi, shape[0], endpoint=False), *shape[1:], axis)

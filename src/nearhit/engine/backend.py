@@ -10,6 +10,8 @@ from typing import NamedTuple, Protocol
 
 import numpy as np
 
+from nearhit.cache.local.codes import Repayment
+from nearhit.cache.policy.rounding import WHOLE, Bits
 from nearhit.cache.turns.planner import Plan
 from nearhit.engine.phases import PhaseTimer
 
@@ -59,6 +61,22 @@ class Measures(NamedTuple):
     answers: np.ndarray
 
 
+class Rounding(NamedTuple):
+    """How the planes of an offloaded solve's step travel in one iteration."""
+
+    bits: Bits
+    allowed: float = 0.0
+    """The norm that a plane's answer could lose if that were carried, in its input's units."""
+    stepped: np.ndarray | None = None
+    """As in `Plan`."""
+    repayment: Repayment = Repayment()
+
+    @property
+    def is_refresh(self) -> bool:
+        """Whether they are those of the whole volume instead, and set the gradient anew."""
+        return self.bits.inputs == WHOLE
+
+
 class ExactPasses(Protocol):
     """The passes of one solve that computes every plane in every iteration."""
 
@@ -83,6 +101,27 @@ class IncrementalPasses(Protocol):
 
     def step(self, done: int, shortening: float, scale: float) -> Sums:
         """As in `ExactPasses`. It keeps the step of `ahead`, times `scale`, in half floats."""
+
+
+class OffloadedPasses(Protocol):
+    """The passes of one solve that keeps its gradient on a disk, and rounds its steps."""
+
+    carries: bool
+    """Whether both ends keep what their rounding loses, and send it with the next step."""
+    crosses_links: bool
+    """As in `CachedPasses`."""
+
+    def convolve(self) -> None:
+        """Compute the planes that the last step has made, or else those of a refresh."""
+
+    def step(self, done: int, shortening: float, coming: Rounding | None) -> Sums:
+        """As in `ExactPasses`. It makes the planes for any `coming` iteration on its way."""
+
+    def measure(self) -> tuple[float, bool]:
+        """The squares of this node's answers for the last step, and whether it has met damage."""
+
+    def drain(self) -> None:
+        """As in `CachedPasses`."""
 
 
 class CachedPasses(Protocol):
@@ -145,7 +184,11 @@ class Backend(Protocol):
 
     @property
     def has_near_planes(self) -> bool:
-        """Whether they stay in one machine's memory, and cross no link, bus or disk."""
+        """Whether they stay in one machine's memory, or its budget has no room to carry losses."""
+
+    @property
+    def steps_on_disk(self) -> bool:
+        """Whether it steps the host's arrays, and those are offloaded."""
 
     def allocate(self, solves: int) -> None:
         """Make the data term and so many states, all zero. It is called once, first."""
@@ -158,6 +201,9 @@ class Backend(Protocol):
 
     def incremental(self, solve: int, step: Step, stiff: int) -> IncrementalPasses:
         """The same, if it `has_near_planes`. The first `stiff` planes keep single precision."""
+
+    def offloaded(self, solve: int, step: Step) -> OffloadedPasses:
+        """The same, if it `steps_on_disk`."""
 
     def cached(self, solve: int, step: Step) -> CachedPasses:
         """The same, with new entries."""

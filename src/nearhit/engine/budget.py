@@ -10,8 +10,10 @@ STREAMED_COPIES = 4.2
 WINDOWS_AHEAD = 2
 BAND_BUFFERS = 3
 """Blocks of an array of planes: one being read, one in use and one being written."""
-MOST_KEPT = 0.3
+MOST_KEPT = 0.5
 """Postponed steps' planes, which each pass reads again, as a share of the bytes not written."""
+REMAINDER_SLOTS = 3
+"""Bands of an offloaded solve's remainders: one being read, one in use and one being written."""
 FRESH_SLOTS = 2 / 3
 """The share of the `slots` that a cached step has if its bands also hold the data term."""
 LEAST_SLOTS = 3
@@ -56,12 +58,8 @@ class Budget:
     """The most that TV takes at a time of the bands that stay in memory."""
     slots: int = 6
     """How many bands a pass over the state may hold: in work, being read and being written."""
-    held_block: int = 0
-    """The most of the cache's held inputs to move at a time, unless that is less than a band."""
     stack_block: int = 0
-    """The same for a stack of an iteration's planes."""
-    held_ring: int = 0
-    """For the missed planes' parts of those blocks of held inputs: in work, and on their way."""
+    """The most of a stack of an iteration's planes to move at a time, or else a band."""
     overlaps: bool = True
     """Whether a stack has spare buffers, so that the disk moves one block while another is used."""
     exchanges: Exchanges = Exchanges()  # noqa: RUF009
@@ -78,6 +76,8 @@ class Budget:
     """For its streamed planes."""
     has_trends: bool = True
     """Whether there is room for those of planes that cross links, unless the state is offloaded."""
+    is_incremental: bool = False
+    """Whether a cached solve has room for its gradient, but not for ledgers or remainders."""
     snapshot: int = 0
     """For a save's copy of the state. Without it the solver waits for a write to its own disk."""
     roomy: bool = False

@@ -34,42 +34,14 @@ def stiff_planes(geometry: Geometry) -> int:
     return math.ceil(_STIFF_WAVES * geometry.convolved_period / geometry.nz)
 
 
-class IncrementalSolve:
-    """Every plane is computed in every iteration. See `reuse.CachedSolve` for the methods."""
+class EveryPlane:
+    """Counts for a solve that computes all of so many `planes` in every iteration."""
 
-    def __init__(self, passes: IncrementalPasses, planes: int) -> None:
-        self.passes, self._planes = passes, planes
-        self._change = 0.0  # this node's, in the last step
-        self._norms: list[float] = []  # of the volume's last two steps
-        self._bound = 0.0  # on the norm of the last step of `ahead`
-        self._scale = 0.0  # which that step was kept with
-        self._steps = self._increments = 0
-        self._is_closing = False
+    def __init__(self, planes: int) -> None:
+        self._planes, self._steps, self._increments = planes, 0, 0
 
-    def step(self, done: int, shortening: float, from_zero: bool) -> Sums:
-        is_exact = _is_refresh(done) or self._is_closing
-        if not is_exact and _LEAST_NORM <= self._scale * self._bound <= _MOST_NORM:
-            self.passes.convolve_step(_power_of_two(_MOST_NORM / (self._scale * self._bound)))
-            self._increments += 1
-        elif not from_zero:
-            self.passes.convolve()
-        self._scale = _power_of_two(_USUAL_NORM / self._bound) if self._bound > _LEAST_STEP else 0.0
-        sums = self.passes.step(done, shortening, self._scale)
-        self._change, self._steps = sums.change, self._steps + 1
-        return sums
-
-    def measure(self) -> np.ndarray:
-        return np.array([self._change])
-
-    def judge(self, total: np.ndarray, done: int, iterations: int) -> None:
-        self._is_closing = iterations < _SHORT and iterations - done <= CLOSING_ITERATIONS
-        if self._steps:
-            self._norms = [*self._norms[-1:], math.sqrt(total[0])]
-            now, last = (momentum(max(done - back, 0)) for back in (1, 2))
-            self._bound = (1 + now) * self._norms[-1] + last * self._norms[0]
-
-    def drain(self) -> None:
-        pass
+    def count_step(self, is_near: bool) -> None:
+        self._steps, self._increments = self._steps + 1, self._increments + is_near
 
     @property
     def counts(self) -> Tally:
@@ -87,7 +59,45 @@ class IncrementalSolve:
         return []
 
 
-def _is_refresh(done: int) -> bool:
+class IncrementalSolve(EveryPlane):
+    """See `reuse.CachedSolve` for the methods."""
+
+    def __init__(self, passes: IncrementalPasses, planes: int, iterations: int) -> None:
+        super().__init__(planes)
+        self.passes, self._iterations = passes, iterations
+        self._change = 0.0  # this node's, in the last step
+        self._norms: list[float] = []  # of the volume's last two steps
+        self._bound = 0.0  # on the norm of the last step of `ahead`
+        self._scale = 0.0  # which that step was kept with
+
+    def step(self, done: int, shortening: float, from_zero: bool) -> Sums:
+        is_in_range = _LEAST_NORM <= self._scale * self._bound <= _MOST_NORM
+        if is_near := is_in_range and not is_refresh(done, self._iterations):
+            self.passes.convolve_step(_power_of_two(_MOST_NORM / (self._scale * self._bound)))
+        elif not from_zero:
+            self.passes.convolve()
+        self._scale = _power_of_two(_USUAL_NORM / self._bound) if self._bound > _LEAST_STEP else 0.0
+        sums = self.passes.step(done, shortening, self._scale)
+        self._change = sums.change
+        self.count_step(is_near)
+        return sums
+
+    def measure(self) -> np.ndarray:
+        return np.array([self._change])
+
+    def judge(self, total: np.ndarray, done: int, iterations: int) -> None:
+        if self._steps:
+            self._norms = [*self._norms[-1:], math.sqrt(total[0])]
+            now, last = (momentum(max(done - back, 0)) for back in (1, 2))
+            self._bound = (1 + now) * self._norms[-1] + last * self._norms[0]
+
+    def drain(self) -> None:
+        pass
+
+
+def is_refresh(done: int, iterations: int) -> bool:
+    if iterations < _SHORT and iterations - done <= CLOSING_ITERATIONS:
+        return True
     since = done - _REFRESHES[-1]
     return done in _REFRESHES or (since > 0 and since % _LATER_REFRESHES == 0)
 

@@ -13,6 +13,7 @@ from nearhit.engine.backend import Backend, Start, Step, Sums
 from nearhit.engine.error_limits import CLOSING_ITERATIONS, tolerance_for
 from nearhit.engine.exact import ExactSolve
 from nearhit.engine.incremental import IncrementalSolve, stiff_planes
+from nearhit.engine.offloaded import OffloadedSolve
 from nearhit.engine.problem import Problem
 from nearhit.engine.reuse import CachedSolve
 from nearhit.engine.tally import Tally
@@ -25,7 +26,7 @@ from nearhit.team.base import Team
 Refill = Callable[[], None]
 """Fills a part of the data term that was not measured again, from the first solve's volume."""
 
-Solve = ExactSolve | IncrementalSolve | CachedSolve
+Solve = ExactSolve | IncrementalSolve | OffloadedSolve | CachedSolve
 
 _TURNS = 3
 """In a row. A thin plate or a reused result can turn a step back too, but that passes."""
@@ -184,11 +185,14 @@ class Engine:
         """On planes that stay in memory, hits cost more than they save."""
         problem, backend, step = self.problem, self.backend, self._step_for(self._weights[number])
         if problem.tolerance is not None and not self.tally.left_cache:
-            if not (problem.cache_must_pay and backend.has_near_planes):
-                return CachedSolve(problem, self._survey, backend, self.team, number, step)
-            if payoff.gains_from_increments(problem, self._survey):
-                passes = backend.incremental(number, step, stiff_planes(problem.geometry))
-                return IncrementalSolve(passes, problem.geometry.convolved_planes)
+            is_near = problem.cache_must_pay and backend.has_near_planes
+            pays = not is_near or payoff.gains_from_increments(problem, self._survey)
+            if pays and (backend.steps_on_disk or not is_near):
+                kind = OffloadedSolve if backend.steps_on_disk else CachedSolve
+                return kind(problem, self._survey, backend, self.team, number, step)
+            if pays:
+                passes = backend.incremental(number, step, stiff_planes(g := problem.geometry))
+                return IncrementalSolve(passes, g.convolved_planes, problem.iterations)
         return ExactSolve(backend.exact(number, step))
 
     def _step_for(self, tv_weight: float) -> Step:

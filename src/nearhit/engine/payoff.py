@@ -33,11 +33,10 @@ class Route(Enum):
     """Where a cached solve's planes would go."""
 
     NEAR = auto()
-    """They stay in one machine's memory."""
+    """They stay in one machine's memory, or on its disk."""
     LINKS = auto()
     CRAMPED = auto()
-    """On one machine, the cache's own arrays push the solve onto a disk or onto sockets. The exact
-    solve then moves fewer bytes: see `journal/decisions/offloading/exact-on-one-machine.md`."""
+    """On one machine, the cache's own arrays would push the solve onto a disk or onto sockets."""
 
 
 def chosen(problem: Problem, survey: Survey, is_asked_for: bool, route: Route) -> Problem:

@@ -1,12 +1,11 @@
 """One node's parts of a team's declared arrays."""
 
-from collections.abc import Callable, Sequence
+from collections.abc import Callable
 from typing import NamedTuple
 
 import numpy as np
 
 from nearhit.state.arrays import Array, Region, Saves, Shares
-from nearhit.state.offload.banded import Banded
 from nearhit.state.offload.pager import Pager
 
 
@@ -44,12 +43,6 @@ class NodeArrays:
         if array.saves is not Saves.NEVER:
             self._saved[array.name] = Part(array, self.region(array), values)
         return values
-
-    def allocate_banded(self, array: Array, bands: Sequence[slice], block_bytes: int) -> Banded:
-        """The same for use in `bands` of its second axis, and in groups along its first."""
-        assert array.saves is Saves.NEVER
-        shape = array.part_shape(self._nodes, self._rank, self._shares)
-        return self.pager.banded(array.name, shape, array.dtype, bands, None, block_bytes)
 
     def saved(self, *kinds: Saves) -> list[Part]:
         """The parts of the arrays that are saved so often."""

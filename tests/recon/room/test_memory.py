@@ -2,6 +2,7 @@
 
 import importlib
 import json
+import math
 import os
 import subprocess
 import sys
@@ -11,11 +12,13 @@ import numpy as np
 import pytest
 
 import nearhit
+from nearhit.backends.host.arrays import Form
 from nearhit.checks.geometry.examine import Given, examine
 from nearhit.checks.geometry.examiner import Examiner
 from nearhit.checks.geometry.sampling import Sampling
 from nearhit.cluster.resources import size_text
 from nearhit.engine.budget import STREAMED_COPIES
+from nearhit.engine.error_limits import CLOSING_ITERATIONS
 from nearhit.errors import NearhitError
 from nearhit.jobs.queue import room
 from nearhit.lamino.geometry import make_geometry
@@ -85,10 +88,9 @@ def test_the_cache_stays_on_while_state_is_offloaded(
     job = {"iterations": 40, "tv_weight": [1, 0]}
     exact = solve(tmp_path, "exact.h5", no_cache=True, **job)
     limited = solve(tmp_path, "limited.h5", memory=limit, tolerance=0.1, **job)
-    first = "".join(limited.hits)
-    assert first.count("1") > (0.15 if sockets else 0.17) * len(first) > 0  # early plans find fewer
-    # Only the two fresh starts of the solve without TV travel whole.
-    assert limited.near_misses == limited.lookups - limited.hits_local - 2 * len(limited.hits[0])
+    # Whole planes, or none, serve the steps from zero and the refreshes of the solve without TV.
+    assert limited.bypassed == (2 + 4 + CLOSING_ITERATIONS) * len(limited.hits[0])
+    assert limited.near_misses == limited.lookups > limited.bypassed
     for volume, expected in zip(limited.volumes, exact.volumes, strict=True):
         assert distance(read(volume), read(expected)) < 0.01
 
@@ -160,10 +162,10 @@ def test_nodes_that_encrypt_count_the_cipher(tmp_path):
 
 def test_a_backprojection_needs_no_room_for_a_solve(tmp_path):
     geometry = make_geometry(np.linspace(0, 6, 1500), 20, 1000, 2048, slices=600, grid=2560)
-    solved, direct = (MemoryNeeds.of(geometry, 4, 16, solves, False) for solves in (1, 0))
+    solved, direct = (MemoryNeeds.of(geometry, 4, 16, solves, Form.EXACT) for solves in (1, 0))
     assert direct.state <= direct.volume + direct.planes
     assert direct.useful_memory < 0.6 * solved.useful_memory and direct.saves_disk == 0
-    needs = needs_of(simulate(tmp_path / "scan.h5", size=66, slices=SLICES), solves=0, cached=False)
+    needs = needs_of(simulate(tmp_path / "scan.h5", size=66, slices=SLICES), solves=0)
     job = {"reconstruction_type": "fbp", "lamino_angle": TILT, "slices": SLICES, "nodes": NODES}
     for name, limit in (("free.h5", {}), ("least.h5", {"memory": size_text(needs.least_memory)})):
         nearhit.reconstruct(tmp_path / "scan.h5", out=tmp_path / name, **job, **limit)
@@ -200,6 +202,7 @@ def held_at_once(needs, budget):
     frames, setup, planes, rows, misfit = budget.threads
     threads = rows * needs.row_thread + planes * needs.plane_thread
     if budget.window:
+        needs = needs.offloaded
         kept = budget.arrays + budget.kernels + budget.data
         band = (needs.solver + needs.totals) * budget.band_rows // needs.rows
         gridding = needs.setup_thread + 4 * needs.plane
@@ -210,7 +213,9 @@ def held_at_once(needs, budget):
         assert (
             not budget.streams or budget.streams >= budget.stack + planes * needs.exchanging.planes
         )
-        iterating = rows * needs.row_thread + max(ring + budget.held_ring, convolving)
+        iterating = rows * needs.row_thread + max(
+            ring + 3 * needs.held // needs.solves // needs.rows, convolving
+        )
         iterating += max(budget.stack, budget.streams)
         scratch, (setting_up, _, ending) = gridding - 7 * needs.plane, budget.exchanges
         assert setting_up >= 7 * setup * needs.plane and ending >= max(3 * misfit, 7) * needs.plane
@@ -275,9 +280,33 @@ def test_plan_divides_the_state_among_the_nodes():
     one, eight = (json.loads(plan("--nodes", n, "--json").stdout) for n in "18")
     assert one["grid"] == [600, 2560, 2560]
     assert one["state"] > 18 * 600 * 2560**2
-    assert eight["state"] == pytest.approx(one["state"] / 8, rel=0.02)
+    ledgers = json.loads(plan("--nodes", "1", "--cache", "on", "--json").stdout)["state"]
+    assert eight["state"] == pytest.approx(ledgers / 8, rel=0.02) and one["state"] < 0.85 * ledgers
     assert one["saves_disk"] == 0
     assert eight["scratch_disk"] <= 4 * 600 * 2560**2 / 8  # the data term, which is read only once
     assert json.loads(plan("--nodes", "1", "--memory", "30G", "--json").stdout)["scratch_disk"]
     assert "planes 1 and rows 8." in plan("--nodes", "1", "--memory", "1G").stdout
     assert "needs at least" in plan("--nodes", "1", "--memory", "500M").stderr
+
+
+def plan_of(*words):
+    line = command("plan", "--shape", 768, 444, 768, "--lamino-angle", 20, "--nodes", 1, "--json")
+    return json.loads(subprocess.run([*line, *words], capture_output=True, check=True).stdout)
+
+
+def test_plan_counts_the_form_that_one_machine_solves_in():
+    roomy, exact = (plan_of("--slices", "192", *words) for words in ([], ["--no-cache"]))
+    voxels = math.prod(roomy["grid"])
+    assert 1.9 < (roomy["state"] - exact["state"]) / voxels < 2.5  # the last step, in half floats
+    tight = plan_of("--slices", "192", "--memory", str(exact["iterating_memory"]))
+    assert roomy["cache"] and not tight["cache"] and tight["state"] == exact["state"]
+    small = plan_of("--slices", "192", "--memory", "1G")
+    assert small["cache"] and 22 < small["state"] / voxels < 23  # with its gradient and kernels
+
+
+def test_plan_takes_a_thickness_as_recon_does(tmp_path):
+    assert plan_of("--thickness", "96") == plan_of("--slices", "96")
+    simulate(scan := tmp_path / "scan.h5", size=64, slices=16)
+    words = "--thickness", "20um", "--pixel-size", 0.5, "--binning", 1, "--json"
+    said = subprocess.check_output(command("plan", scan, "--lamino-angle", TILT, *words))
+    assert json.loads(said)["grid"][0] == 20

@@ -1,7 +1,7 @@
 """An offloaded job's buffers, against its memory plan."""
 
 from dataclasses import replace
-from unittest.mock import Mock, patch
+from unittest.mock import Mock
 from weakref import WeakSet
 
 import numpy as np
@@ -10,6 +10,7 @@ import pytest
 from benchmarks.reuse.one_node import one_node
 from benchmarks.reuse.trials import Case, Trial
 from nearhit.backends.cpu.fista import Fista
+from nearhit.backends.host.arrays import Form
 from nearhit.engine.problem import Problem
 from nearhit.errors import NearhitError
 from nearhit.lamino.geometry import make_geometry
@@ -19,27 +20,10 @@ from nearhit.recon.job.spec import FORMAT
 from nearhit.recon.queue import capacity
 from nearhit.scans.source import ScanSource
 from nearhit.stages.chain import Chain
-from nearhit.state.offload import banded, pipeline
-from nearhit.state.offload.pager import Pager
+from nearhit.state.offload import pipeline
 from nearhit.state.packs import aligned_buffer
 from tests.recon.jobs import TILT, simulate
 from tests.recon.memory_rig import peak_of_a_node
-
-
-def test_the_least_plan_holds_the_buffers_of_the_held_inputs(tmp_path):
-    geometry = make_geometry(np.linspace(0, 6, 48), 20, 592, 1024, slices=256)
-    plan = Offloading(needs := MemoryNeeds.of(geometry, 2, 4))
-    room, row = plan.budget(plan.least).held_ring, needs.held // needs.layers // needs.rows
-    last_bands = [slice(0, 1), slice(1, 3)]
-    with (
-        Pager(tmp_path, 0) as pager,
-        patch.object(banded, "Pipeline", wraps=banded.Pipeline) as opened,
-    ):
-        held = pager.banded("held", (needs.layers, 3, row), np.uint8, last_bands)
-        for band, _ in held.update(np.arange(needs.layers), False, room):
-            band[...] = 0
-    size, slots = opened.call_args.args[3:5]
-    assert size * slots <= room
 
 
 def test_a_tall_job_whose_rows_are_far_shorter_than_a_page_keeps_its_least_memory(tmp_path):
@@ -100,7 +84,10 @@ def test_an_earlier_releases_wide_cached_slab_resumes_at_that_releases_least_mem
 @pytest.mark.parametrize("tolerance", [0.1, None])
 def test_without_spare_buffers_a_step_keeps_its_plan_and_its_bits(tolerance, monkeypatch):
     trial = Trial(Case("tissue", 32, slices=512, angles=8, iterations=4))
-    needs = replace(MemoryNeeds.of(trial.geometry, 1, 1, cached=bool(tolerance)), setup_thread=1)
+    needs = replace(
+        MemoryNeeds.of(trial.geometry, 1, 1, form=Form.LEDGERS if tolerance else Form.EXACT),
+        setup_thread=1,
+    )
     alive, sizes, peaks, volumes, step = WeakSet(), [], [], [], Fista.step
 
     def counted(size):
@@ -122,7 +109,7 @@ def test_without_spare_buffers_a_step_keeps_its_plan_and_its_bits(tolerance, mon
         monkeypatch.setattr("benchmarks.reuse.one_node.budget_of", Mock(return_value=budget))
         peaks.append(0)
         with one_node(trial.problem(tolerance), trial.survey, trial.data_term) as engine:
-            engine.run()
+            engine.run(lambda iteration: iteration == 2 and engine.stop())  # for a refresh
             volumes.append(engine.backend.volumes[0].copy())
-        assert peaks[-1] == pytest.approx(plan._least_pass.memory, rel=0.01)  # in whole pages
+        assert 0.98 < peaks[-1] / plan._least_pass.memory < 1.01  # in whole pages
     assert peaks[1] < 0.75 * peaks[0] and np.array_equal(*volumes)

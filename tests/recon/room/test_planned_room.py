@@ -10,6 +10,7 @@ import psutil
 import pytest
 
 import nearhit
+from nearhit.backends.host.arrays import Form
 from nearhit.cache.store import EntryStore
 from nearhit.cluster.launch import local
 from nearhit.jobs.queue import endings
@@ -28,7 +29,7 @@ MB = 1 << 20
 def test_the_first_saves_state_does_not_stay_on_disk_with_the_data_term(tmp_path):
     simulator = simulate(tmp_path / "scan.h5", size=96)
     shape = simulator.angles, TILT, simulator.height, simulator.width
-    needs = MemoryNeeds.of(make_geometry(*shape, slices=simulator.slices), 2, 1, cached=False)
+    needs = MemoryNeeds.of(make_geometry(*shape, slices=simulator.slices), 2, 1, form=Form.EXACT)
 
     def stop_after_some_saves(progress):
         if (progress.saved_iteration or 0) >= 20:

@@ -9,6 +9,7 @@ import pytest
 
 import nearhit
 from nearhit import NearhitError
+from nearhit.backends.host.arrays import Form
 from nearhit.lamino.geometry import make_geometry
 from nearhit.recon.job.memory import MemoryNeeds
 from tests.recon.jobs import TILT, command, distance, read, simulate
@@ -23,7 +24,7 @@ def one_copy(tmp_path):
     """The bytes that the saves need, if the nodes share their files."""
     scan = simulate(tmp_path / "scan.h5", size=SIZE, slices=SLICES)
     geometry = make_geometry(scan.angles, TILT, scan.height, scan.width, slices=SLICES)
-    return MemoryNeeds.of(geometry, 2, 1, cached=False).saves_disk
+    return MemoryNeeds.of(geometry, 2, 1, form=Form.EXACT).saves_disk
 
 
 def leave_free(monkeypatch, folder, size, more_code=""):

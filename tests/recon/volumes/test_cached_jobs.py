@@ -47,7 +47,9 @@ def test_late_damage_sends_a_job_back(way, tmp_path, monkeypatch):
     job = {"slices": simulator.slices, "rotation_axis": simulator.axis, "save_every": 5}
     exact = solve(tmp_path, "exact.h5", no_cache=True, **job)
     faults, reason = {"damage": (7, 13, 17)}, "did not match its checksum"
-    if way == "offloaded":  # the mirror mends such damage, so only other faults send the job back
+    if (
+        way == "offloaded"
+    ):  # such damage costs only a refresh, so only other faults send the job back
         faults = {"damage": (6, 8, 12, 14, 16, 18), "fail": (7, 13, 17)}  # half are never redone
         reason = "a test ended the epoch"
     hooks.use(monkeypatch, tmp_path, way, unseen=True, early_hits=True, **faults)
@@ -100,7 +102,7 @@ def test_entries_that_are_damaged_in_every_iteration_are_misses(way, tmp_path, m
     assert_on_course(run, exact)
 
 
-@pytest.mark.parametrize("file", ["held", "dues", "owed", "gradient"])
+@pytest.mark.parametrize("file", ["remainders", "owed", "gradient"])
 def test_entries_that_their_disk_has_damaged_are_misses(file, tmp_path, monkeypatch):
     simulate(tmp_path / "scan.h5", size=64, slices=16)
     exact = solve(tmp_path, "exact.h5", no_cache=True)
@@ -123,7 +125,7 @@ def test_a_total_that_its_disk_keeps_damaging_is_mended_bit_for_bit(
     hooks.use(monkeypatch, tmp_path, way, early_hits=True, **damage)
     run = solve(tmp_path, "cached.h5", nodes=1, overwrite=True)
     assert (tmp_path / "struck-13").exists() and not run.recoveries
-    assert run.hits_local == sound.hits_local > 0
+    assert run.near_misses == sound.near_misses > 0
     assert (read(run.volumes[0]) == volume).all()
 
 
@@ -198,7 +200,8 @@ def test_a_sweep_of_a_wide_sample_stays_on_course(sweep, way, tmp_path, monkeypa
     assert (len(hooks.steps(tmp_path)) > 24) == (kind == "refilled")
     assert run.misfit == pytest.approx(exact.misfit, rel=0.02)
     assert run.lookups + run.bypassed == 2 * len("".join(run.hits))  # without the rough solve's
-    assert run.hits_local and run.near_misses == (way != "shared") * (run.lookups - run.hits_local)
+    assert bool(run.hits_local) == (way != "offloaded") and run.lookups
+    assert run.near_misses == (way != "shared") * (run.lookups - run.hits_local)
 
 
 def test_a_streamed_job_reports_its_idle_time_and_no_late_answers(tmp_path, monkeypatch):

@@ -3,6 +3,7 @@
 import numpy as np
 import pytest
 
+from nearhit.backends.host.arrays import Form
 from nearhit.cache.remote.fetch import SOCKETS_ONLY_VARIABLE
 from nearhit.errors import NearhitError
 from nearhit.lamino.geometry import make_geometry, missing_arc
@@ -67,7 +68,7 @@ def test_the_volume_is_the_same_with_the_least_memory(tmp_path):
     geometry = make_geometry(np.radians(TURN), 25, 56, 64, 27.4, 20, grid=80)
     assert geometry.refilled
     options = {"rotation_axis": 27.4, "slices": 20, "iterations": 10}
-    least = MemoryNeeds.of(geometry, 2, 1, cached=False).least_memory
+    least = MemoryNeeds.of(geometry, 2, 1, form=Form.EXACT).least_memory
     limited = solve(scan, name="limited.h5", memory=least, **options)
     assert distance(read(limited.volumes[0]), read(solve(scan, **options).volumes[0])) < 1e-4
 

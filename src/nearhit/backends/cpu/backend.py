@@ -10,6 +10,7 @@ from nearhit.backends.cpu import lanczos
 from nearhit.backends.cpu.fista import Fista
 from nearhit.backends.cpu.incremental import Incremental
 from nearhit.backends.cpu.misses import Misses
+from nearhit.backends.cpu.offloaded import Offloaded
 from nearhit.backends.cpu.passes import Cached, Exact, Stepper
 from nearhit.backends.host.backend import HostBackend
 from nearhit.engine.backend import Step
@@ -42,10 +43,15 @@ class CpuBackend(HostBackend):
     def incremental(self, solve: int, step: Step, stiff: int) -> Incremental:
         return Incremental(self._stepper(solve, step), stiff)
 
+    def offloaded(self, solve: int, step: Step) -> Offloaded:
+        budget, solves = self.store.budget, len(self.states)
+        stepper = self._stepper(solve, step)
+        return Offloaded(stepper, budget.streams // solves, budget.stack // solves)
+
     def cached(self, solve: int, step: Step) -> Cached:
         budget, solves = self.store.budget, len(self.states)
-        stack = budget.stack // solves if self.store.is_on_disk else budget.stack
-        return Cached(self._stepper(solve, step), budget.streams // solves, stack, self._seed)
+        stepper = self._stepper(solve, step)
+        return Cached(stepper, budget.streams // solves, budget.stack, self._seed)
 
     def measure_norm(self) -> float:
         def normal(volume: np.ndarray) -> Stack:

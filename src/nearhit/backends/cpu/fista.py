@@ -87,6 +87,15 @@ class Follower(Protocol):
         """Is given each band in turn. It runs beside the work on later ones."""
 
 
+class Steps(NamedTuple):
+    """Where TV leaves each band's change of `ahead`, times the `scale`, if it descends itself."""
+
+    room_for: Callable[[Band], np.ndarray | None]
+    scale: float
+    use: Callable[[Band, np.ndarray | None], None] = lambda *_: None
+    """Is then given the band and that room, in TV's own thread."""
+
+
 class _Postponed(NamedTuple):
     """A step that some `bands` have yet to take on disk, and its fronts before and after them."""
 
@@ -120,6 +129,7 @@ class Fista:
         shortening: float = 1.0,
         halos: Halos | None = None,
         follower: Follower | None = None,
+        steps: Steps | None = None,
     ) -> Sums:
         """Take step `iteration`, counted from 0."""
         domain, sides = self.domain, halos.sides if halos else []
@@ -139,7 +149,7 @@ class Fista:
                 if len(numbers) == 1:
                     sweep.descend(take(0))
             stages = [*self._replays(), sweep.descended]
-            stages.append(partial(self._stepped, sweep, this, follower, sums))
+            stages.append(partial(self._stepped, sweep, this, follower, steps, sums))
             with domain.timed("tv"):
                 self._receive_edges(sweep, edges, halos)
                 most = slots - 1 if len(numbers) > 1 else 1  # the last band may be taken first
@@ -321,6 +331,7 @@ class Fista:
         sweep: Sweep,
         this: _Postponed,
         follower: Follower | None,
+        steps: Steps | None,
         sums: np.ndarray,
         bands: Iterator[Band],
     ) -> Iterator[Band]:
@@ -331,8 +342,11 @@ class Fista:
                 this.fronts[band.number] = Front(*map(np.copy, sweep.front))
             start = None if beta else band.state.volume[self._sample(band)]
             readers = partial(follower.reader, band.rows.start) if follower else None
-            sums[:2] += sweep.step(band, later, readers)
+            room, scale = (steps.room_for(band), steps.scale) if steps else (None, 1.0)
+            sums[:2] += sweep.step(band, later, readers, room, scale)
             sums[2:4] += self._compare_steps(band, beta, start)
+            if steps:
+                steps.use(band, room)
             yield band
 
     def _sample(self, band: Band) -> tuple[np.ndarray, np.ndarray]:

@@ -37,9 +37,14 @@ as much they show as a seam. See journal/decisions/iteration/stepped-codes.md.""
 
 def halo_unit(plans: list[Plan], geometry: Geometry) -> float:
     """The step for the boundary rows of an iteration with these plans. Zero keeps them whole."""
-    errors = [plan.errors[1] for plan in plans if plan.errors is not None]
+    errors = (plan.errors[1, 0] for plan in plans if plan.errors is not None)
+    return unit_for(next(errors, 0.0), geometry)
+
+
+def unit_for(error: float, geometry: Geometry) -> float:
+    """The same if each plane's answer may lose this norm."""
     voxels = geometry.n**2 * geometry.nz
-    return _SHARE_OF_ERROR * math.sqrt(12 * np.sum(errors[0] ** 2) / voxels) if errors else 0.0
+    return _SHARE_OF_ERROR * float(error) * math.sqrt(12 * geometry.convolved_planes / voxels)
 
 
 class _HeldRow:

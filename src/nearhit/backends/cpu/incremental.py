@@ -13,10 +13,10 @@ from typing import Any
 
 import numpy as np
 
+from nearhit.backends.cpu.fista import Steps
 from nearhit.backends.cpu.misses import Lines, Misses
 from nearhit.backends.cpu.passes import Stepper, results_of
 from nearhit.backends.cpu.sweep import Gradient
-from nearhit.backends.cpu.tv import Descent
 from nearhit.backends.host.arrays import SolveArrays
 from nearhit.backends.host.node_planes import NodePlanes
 from nearhit.backends.host.node_rows import NodeRows
@@ -30,7 +30,7 @@ class Incremental:
     def __init__(self, stepper: Stepper, stiff: int) -> None:
         self._stepper, self._local, g = stepper, stepper.local, stepper.local.geometry
         gradient, steps = (self._local.allocate(a)[..., : g.n] for a in SolveArrays(g).increments)
-        self._descent = Descent(gradient, 0.0, steps, 0.0)
+        self._gradient, self._steps, self._scale = gradient, steps, 0.0
         self._stiff = stiff if g.n >= LEAST_HALF_WIDTH else g.convolved_planes
         self._used: list[Misses] = []  # by the coming step
 
@@ -38,16 +38,15 @@ class Incremental:
         self._compute(Misses(self._local, self._stepper.planes))
 
     def convolve_step(self, gain: float) -> None:
-        self._compute(_Step(self._local, self._stepper.planes, self._descent, self._stiff, gain))
+        kept = self._steps, self._scale
+        self._compute(_Step(self._local, self._stepper.planes, *kept, self._stiff, gain))
 
     def step(self, done: int, shortening: float, scale: float) -> Sums:
         stepper, used, self._used = self._stepper, self._used, []
-        self._descent = self._descent._replace(scale=scale)
+        self._scale, steps = scale, Steps(lambda band: self._steps[band.rows], scale)
         data_term = None if used and isinstance(used[0], _Step) else stepper.data_term
-        gradient = Gradient(
-            partial(results_of, self._local, used), data_term, descent=self._descent
-        )
-        return stepper.step(done, shortening, gradient, 0.0, None)
+        gradient = Gradient(partial(results_of, self._local, used), data_term, self._gradient)
+        return stepper.step(done, shortening, gradient, 0.0, None, steps)
 
     def _compute(self, misses: Misses) -> None:
         self._stepper.await_turn()
@@ -56,23 +55,26 @@ class Incremental:
 
 
 class _Step(Misses):
-    """The planes of the step that a `descent` has left, which travel `gain` times as large."""
+    """The planes of `steps` that were kept at a `scale`, and travel `gain` times as large."""
 
     def __init__(
-        self, local: NodeRows, node: NodePlanes, descent: Descent, stiff: int, gain: float
+        self,
+        local: NodeRows,
+        node: NodePlanes,
+        steps: np.ndarray,
+        scale: float,
+        stiff: int,
+        gain: float,
     ) -> None:
         super().__init__(local, node)
-        assert descent.steps is not None
-        self._steps, self._stiff, self._norm = descent.steps, stiff, node.operator.norm
+        self._steps, self._stiff, self._norm = steps, stiff, node.operator.norm
         self._going = np.full(len(self.planes), gain)
-        self._coming = np.where(self.planes < stiff, 1, self._norm) / (gain * descent.scale)
+        self._coming = np.where(self.planes < stiff, 1, self._norm) / (gain * scale)
 
     def results(self, rows: slice, block: np.ndarray, earlier: Any) -> HalfPlanes:
         return HalfPlanes(block, self._stiff, self._coming)
 
-    def _make(
-        self, rows: slice, lines: Lines, held: Any, block: np.ndarray, pool: Executor | None
-    ) -> None:
+    def _make(self, rows: slice, lines: Lines, block: np.ndarray, pool: Executor | None) -> None:
         planes = HalfPlanes(block, self._stiff, self._going)
         self._local.z.forward(self._steps[rows], self.planes, planes, pool)
 

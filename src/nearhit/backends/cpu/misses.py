@@ -7,7 +7,7 @@ The planes that are computed for an iteration take one of two routes:
 - **Stacked.** They are made in a stack in memory or on disk, which goes through the exchange in
   groups after that sum. An offloaded solve fills it within the step, to read its state only once.
 
-`Misses` are whole planes in the exact solve and `NearMisses` with the cache.
+`Misses` are whole planes in the exact solve and `CodedMisses` with the cache.
 """
 
 import math
@@ -16,7 +16,6 @@ from collections.abc import Callable, Iterator, Sequence
 from concurrent.futures import Executor, Future
 from contextlib import AbstractContextManager, nullcontext, suppress
 from functools import partial
-from itertools import repeat
 from typing import Any
 
 import numpy as np
@@ -31,12 +30,12 @@ from nearhit.cache.policy.rounding import Bits
 from nearhit.cache.split import owed
 from nearhit.cache.turns.planner import Plan
 from nearhit.engine.budget import PLANE_SLOTS, STREAMED_COPIES
-from nearhit.lamino.operators.planes import from_pieces, to_pieces
+from nearhit.lamino.operators.planes import from_pieces, piece_width, to_pieces
 from nearhit.lamino.scratch import scratch
 from nearhit.parallel import threads_of
 from nearhit.spans import length
 from nearhit.state.offload.rows import Visits
-from nearhit.team.exchange import Spread, turns_of
+from nearhit.team.exchange import Spread
 from nearhit.team.groups import MOST_UNGROUPED
 from nearhit.team.packing import Packing
 from nearhit.team.socket_exchange import SocketExchange, at
@@ -157,7 +156,7 @@ class Misses:
         shape, dtype = (len(self.planes), length(rows), *self._sent.tail), self._sent.dtype
         block = self._rows if self.trip else next(self._blocks)
         block = np.empty(shape, dtype) if block is None else block
-        self._make(rows, lines, next(self._held), block, pool)
+        self._make(rows, lines, block, pool)
         self._rows_left -= length(rows)
         if self.trip:
             self._unsent.append((rows, block))
@@ -165,8 +164,7 @@ class Misses:
             is_enough = waiting >= _LEAST_MESSAGE * self._local.team.size
             if is_enough if self._rows_left else not self._local.store.is_on_disk:
                 self.send_the_rest()
-        if not self._rows_left:  # let them finish writing
-            next(self._held, None)
+        if not self._rows_left:  # let it finish writing
             next(self._blocks, None)
 
     def send_the_rest(self) -> None:
@@ -181,9 +179,9 @@ class Misses:
                 for message in self._leaving.popleft()[1]:
                     message.result()
 
-    def exchange(self, taken: int = 0) -> None:
-        """Collective. Once every band of the stack has been made. Others have `taken` some room."""
-        stack, room = self.answers, self._local.store.budget.exchanges.planes - taken
+    def exchange(self) -> None:
+        """Collective. Once every band of the stack has been made."""
+        stack, room = self.answers, self._local.store.budget.exchanges.planes
         target = stack.in_its_place(self._answered) if isinstance(stack, OnDisk) else stack
         with self._local.timed("planes"):
             self._node.stacks.each_plane(stack, self._work, target, self.planes, room)
@@ -212,15 +210,9 @@ class Misses:
         return self._node.stacks.of_rows(len(self.planes), *self._sent[1:], room)
 
     def _begin(self) -> None:
-        self._held, self._rows_left = self._held_bands(), length(self._local.rows)
-        self.has_begun = True
+        self._rows_left, self.has_begun = length(self._local.rows), True
 
-    def _held_bands(self) -> Iterator[Any]:
-        return repeat(None)
-
-    def _make(
-        self, rows: slice, lines: Lines, held: Any, block: np.ndarray, pool: Executor | None
-    ) -> None:
+    def _make(self, rows: slice, lines: Lines, block: np.ndarray, pool: Executor | None) -> None:
         self._local.z.forward(lines(rows), self.planes, block, pool)
 
     def _work(self, plane: int, source: np.ndarray, target: np.ndarray) -> None:
@@ -236,119 +228,68 @@ class Misses:
         self._node.operator.apply(tables[0], source, pool=self._node.pool)
 
 
-class NearMisses(Misses):
-    """Planes that travel as the changes to their entries, which their ledgers call for."""
+class CodedMisses(Misses):
+    """Planes that travel as codes. With `stepped` errors, as in `Plan`, the bits are only room."""
 
-    def __init__(self, local: NodeRows, node: NodePlanes, plan: Plan, entries: Entries) -> None:
-        super().__init__(local, node, plan.missed, entries.owed)
-        assert plan.turn
-        self.plan, self._entries, self._terms = plan, entries, plan.turn.terms()
-        self.transient = plan.turn.transient
-        self.needs_volume = bool(plan.turn.needs_push[plan.missed].any())
-        out, back = plan.bits
-        # An offloaded solve's answers must fit their inputs' place, should it have to stack them.
-        self._use_bits(Bits(max(out, back) if local.store.is_on_disk else out, back))
-        self._slots = slots_of(plan.missed, local.geometry.convolved_planes)
-        self._update = entries.held.update(plan.missed, plan.fresh)
-        keeps = plan.turn.keeps_dues[plan.missed]
-        self._reads_dues = not plan.fresh and bool(entries.dues.versions[plan.missed].any())
-        self._uses_dues = self._reads_dues or bool(keeps.any())
-        self._dues = entries.dues.update(plan.missed, plan.fresh)
-        entries.dues.forget(plan.missed[~keeps])
-        self._turn, self._guesses = plan.turn, None
-        if entries.trends and plan.fresh:
-            entries.trends.forget()
-        if entries.trends and plan.stepped is not None:
-            self._guesses = Guesses(entries.trends, plan)
-        self.squares = np.zeros((2, local.geometry.convolved_planes))
-        """Of each answer that this node has made, and of its result."""
-        self.when_busy: list[Callable[[], None]] = []
-        """Each plane that this node begins to work on calls one of these, while they last."""
+    def __init__(
+        self,
+        local: NodeRows,
+        node: NodePlanes,
+        planes: np.ndarray | None,
+        owing: dict[int, np.ndarray],
+        bits: Bits,
+        stepped: np.ndarray | None,
+    ) -> None:
+        super().__init__(local, node, planes, owing)
+        g = local.geometry
+        self._width, self._slots = piece_width(g.n), slots_of(self.planes, g.convolved_planes)
+        self._units = None if stepped is None else (stepped * math.sqrt(6) / g.n).astype("f4")
+        self._use_bits(bits)
 
     def stream(self, spare: Sequence[np.ndarray] = ()) -> None:
         with self._packed():
             super().stream(spare)
 
-    def exchange(self, taken: int = 0) -> None:
+    def exchange(self) -> None:
         with self._packed():
-            super().exchange(taken)
-
-    def begin_stack(self, room: int) -> None:
-        if not self._local.store.is_on_disk:
-            bits = max(self._bits)  # the answers take the inputs' place
-            self._use_bits(Bits(bits, bits))
-        super().begin_stack(room)
+            super().exchange()
 
     def results(self, rows: slice, block: np.ndarray, earlier: Any) -> Port:
-        codes = Codes(block, self._entries.width, self._bits.answers, self._slots)
-        if self._guesses:
-            codes = self._guesses.of_rows(ANSWERS, codes, rows)
-        return codes.reader(earlier)
-
-    def check(self) -> None:
-        if self._guesses:
-            self._guesses.check()
-
-    def _new_stack(self, room: int) -> Stack:
-        local = self._local
-        if not local.store.is_on_disk:
-            return super()._new_stack(room)
-        order = np.argsort(turns_of(self._owners), kind="stable")  # so a group is one range
-        self.planes, self._owners = self.planes[order], self._owners[order]
-        self._slots = slots_of(self.planes, local.geometry.convolved_planes)
-        return self._node.stacks.rolling(len(self.planes), *self._sent[1:], room)
-
-    def _units(self, way: int, planes: slice = slice(None)) -> np.ndarray | None:
-        """Those that give the plan's errors, for `INPUTS` or `ANSWERS`."""
-        if self.plan.stepped is None:
-            return None
-        values = 2 * self._local.geometry.n**2
-        return (self.plan.stepped[way, planes] * math.sqrt(12 / values)).astype(np.float32)
+        return self._of_rows(ANSWERS, block, rows).reader(earlier)
 
     def _packed(self) -> AbstractContextManager[None]:
         """Over sockets, the codes' slack stays behind."""
         exchange = self._node.exchange
-        if self.plan.stepped is None or not isinstance(exchange, SocketExchange):
+        if self._units is None or not isinstance(exchange, SocketExchange):
             return nullcontext()
-        return exchange.packed(*(rice(bits, self._entries.width) for bits in self._bits))
+        return exchange.packed(*(rice(bits, self._width) for bits in self._bits))
 
     def _use_bits(self, bits: Bits) -> None:
         self._bits = bits
         self._sent, self._answered = (
-            Layout(self._sent.spans, (code_bytes(self._entries.width, each),), np.uint8)
-            for each in bits
+            Layout(self._sent.spans, (code_bytes(self._width, each),), np.uint8) for each in bits
         )
 
-    def _held_bands(self) -> Iterator[Any]:
-        entries, room = self._entries, self._local.store.budget.held_ring // 3
-        held = entries.held_rows.update(self.planes, not self.plan.fresh, 2 * room)
-        if not self._uses_dues:
-            return zip(held, repeat(None))
-        return zip(held, entries.dues_rows.update(self.planes, self._reads_dues, room), strict=True)
+    def _of_rows(self, way: int, block: np.ndarray, rows: slice) -> Codes:
+        """The `INPUTS` or `ANSWERS` in some rows of every plane."""
+        units = None if self._units is None else self._units[way]
+        return Codes(block, self._width, self._bits[way], self._slots, units)
 
-    def _make(
-        self, rows: slice, lines: Lines, held: Any, block: np.ndarray, pool: Executor | None
-    ) -> None:
-        units = self._units(INPUTS)
-        codes = Codes(block, self._entries.width, self._bits.inputs, self._slots, units)
-        if self._guesses:
-            codes = self._guesses.of_rows(INPUTS, codes, rows)
-        ((kept, packed), dues), origin = held, (0, rows.start)
-        dues = dues and self._dues.part(dues[0], origin, dues[1])
-        terms = self._terms, self.needs_volume
-        port: Any = self._update.payer(kept, codes, *terms, origin, packed, dues)
-        super()._make(rows, lines, held, port, pool)
-        if self._update.damaged.any() or self._dues.damaged.any():
-            self._entries.met_damage = True
+    def _of_plane(self, way: int, array: np.ndarray, plane: int) -> Codes:
+        units = None if self._units is None else self._units[way, plane : plane + 1]
+        return Codes(array[None], self._width, self._bits[way], units=units)
 
-    def _operate(
-        self, plane: int, source: np.ndarray, target: np.ndarray, tables: list[np.ndarray]
-    ) -> None:
-        operator, entries, (kernel, *owing) = self._node.operator, self._entries, tables
-        with suppress(IndexError):
-            self.when_busy.pop()()
-        is_small = self._bits.answers <= _SMALL_BITS and not self.plan.fresh
-        is_small &= self._turn.momenta.now >= _SMALL_FROM_MOMENTUM
+    def _answer(
+        self,
+        plane: int,
+        source: np.ndarray,
+        target: np.ndarray,
+        tables: list[np.ndarray],
+        *more: Any,
+        is_small: bool = False,
+    ) -> tuple[float, float]:
+        """As `owed.answer`, whose arguments from the notes on are the `more`."""
+        operator, (kernel, *owing) = self._node.operator, tables
 
         def convolve(difference: Port, reply: Port) -> None:
             operator.convolve(kernel, (difference, reply), self._node.pool, is_small)
@@ -359,18 +300,70 @@ class NearMisses(Misses):
 
         operate: owed.Operate = convolve
         if not operator.convolves:
-            operate = owed.on_array(apply, scratch("pieces", (len(source), entries.width)))
-        difference = Codes(source[None], entries.width, self._bits.inputs)
-        unit = self._units(ANSWERS, slice(plane, plane + 1))
-        reply = Codes(target[None], entries.width, self._bits.answers, units=unit)
+            operate = owed.on_array(apply, scratch("pieces", (len(source), self._width)))
+        codes = self._of_plane(INPUTS, source, plane), self._of_plane(ANSWERS, target, plane)
+        return owed.answer(operate, *codes, owing[0] if owing else None, *more)
+
+
+class NearMisses(CodedMisses):
+    """Planes that travel as the changes to their entries, which their ledgers call for."""
+
+    def __init__(self, local: NodeRows, node: NodePlanes, plan: Plan, entries: Entries) -> None:
+        super().__init__(local, node, plan.missed, entries.owed, plan.bits, plan.stepped)
+        assert plan.turn
+        self.plan, self._entries, self._terms = plan, entries, plan.turn.terms()
+        self.transient = plan.turn.transient
+        self.needs_volume = bool(plan.turn.needs_push[plan.missed].any())
+        self._update = entries.held.update(plan.missed, plan.fresh)
+        self._dues = entries.dues.update(plan.missed, plan.fresh)
+        entries.dues.forget(plan.missed[~plan.turn.keeps_dues[plan.missed]])
+        self._turn, self._guesses = plan.turn, None
+        if entries.trends and plan.fresh:
+            entries.trends.forget()
+        if entries.trends and plan.stepped is not None:
+            self._guesses = Guesses(entries.trends, plan)
+        self.squares = np.zeros((2, local.geometry.convolved_planes))
+        """Of each answer that this node has made, and of its result."""
+        self.when_busy: list[Callable[[], None]] = []
+        """Each plane that this node begins to work on calls one of these, while they last."""
+
+    def begin_stack(self, room: int) -> None:
+        self._use_bits(Bits(*[max(self._bits)] * 2))  # the answers take the inputs' place
+        super().begin_stack(room)
+
+    def check(self) -> None:
         if self._guesses:
-            difference = self._guesses.of_plane(INPUTS, difference, plane)
-            reply = self._guesses.of_plane(ANSWERS, reply, plane)
-        repayment = self._turn.repayment(plane)
-        kept = owing[0] if entries.owed else None, entries.notes[plane]
+            self._guesses.check()
+
+    def _of_rows(self, way: int, block: np.ndarray, rows: slice) -> Codes:
+        codes = super()._of_rows(way, block, rows)
+        return self._guesses.of_rows(way, codes, rows) if self._guesses else codes
+
+    def _of_plane(self, way: int, array: np.ndarray, plane: int) -> Codes:
+        codes = super()._of_plane(way, array, plane)
+        return self._guesses.of_plane(way, codes, plane) if self._guesses else codes
+
+    def _make(self, rows: slice, lines: Lines, block: np.ndarray, pool: Executor | None) -> None:
+        entries, origin, codes = self._entries, (0, rows.start), self._of_rows(INPUTS, block, rows)
+        dues = self._dues.part(entries.dues_rows[:, rows], origin)
+        port: Any = self._update.payer(
+            entries.held_rows[:, rows], codes, self._terms, self.needs_volume, origin, dues=dues
+        )
+        super()._make(rows, lines, port, pool)
+        if self._update.damaged.any() or self._dues.damaged.any():
+            entries.met_damage = True
+
+    def _operate(
+        self, plane: int, source: np.ndarray, target: np.ndarray, tables: list[np.ndarray]
+    ) -> None:
+        with suppress(IndexError):
+            self.when_busy.pop()()
+        more = self._entries.notes[plane], self.plan.fresh, self._turn.repayment(plane)
+        is_small = self._bits.answers <= _SMALL_BITS and not self.plan.fresh
+        is_small &= self._turn.momenta.now >= _SMALL_FROM_MOMENTUM
         try:
-            squares = owed.answer(operate, difference, reply, *kept, self.plan.fresh, repayment)
+            squares = self._answer(plane, source, target, tables, *more, is_small=is_small)
             self.squares[:, plane] = squares
         except Damaged:  # the answer lacks only what an earlier one's rounding lost
-            entries.met_damage = True
+            self._entries.met_damage = True
         self.check()

@@ -9,10 +9,9 @@ from typing import Any
 import numpy as np
 
 from nearhit.backends.cpu.entries import Entries
-from nearhit.backends.cpu.fista import Fista, Follower
+from nearhit.backends.cpu.fista import Fista, Follower, Steps
 from nearhit.backends.cpu.halos import Halos, halo_unit
 from nearhit.backends.cpu.misses import Misses, NearMisses
-from nearhit.backends.cpu.stream_room import StreamRoom
 from nearhit.backends.cpu.sweep import Band, Gradient
 from nearhit.backends.host.node_planes import NodePlanes
 from nearhit.backends.host.node_rows import NodeRows
@@ -44,18 +43,21 @@ class Stepper:
         self.planes.await_turn(self.follows_another)
 
     def compute(self, misses: Misses, room: int) -> None:
-        """Take these planes of the state along the stacked route, with `room` bytes in memory.
-
-        If that is negative, the exchange does with so much less.
-        """
-        misses.begin_stack(max(room, 0))
+        """Take these planes of the state along the stacked route, with `room` bytes in memory."""
+        misses.begin_stack(room)
         self.make(misses)
-        misses.exchange(taken=max(-room, 0))
+        misses.exchange()
 
     def make(self, misses: Misses) -> None:
         """Make these planes of the state, once they have begun either route."""
         with self.local.timed("forward"):
             self.fista.each_band(partial(_make, misses, self.local.pool), misses.needs_volume)
+
+    def finish(self, misses: Misses | None) -> None:
+        """Wait for their answers, if they are streamed."""
+        if misses and misses.trip and isinstance(exchange := self.planes.exchange, SocketExchange):
+            with self.local.timed("planes"):
+                exchange.finish(misses.trip)
 
     def step(
         self,
@@ -64,13 +66,14 @@ class Stepper:
         gradient: Gradient,
         unit: float,
         follower: Follower | None,
+        steps: Steps | None = None,
     ) -> Sums:
         """FISTA's step, with boundary rows that are rounded to this `unit`, unless it is 0."""
         if not isinstance(mesh := self.local.team, Mesh):
-            return self.fista.step(done, gradient, shortening, None, follower)
+            return self.fista.step(done, gradient, shortening, None, follower, steps)
         self._halos = self._halos or Halos(mesh, self.couriers, self.fista)
         self._halos.begin(unit)
-        sums = self.fista.step(done, gradient, shortening, self._halos, follower)
+        sums = self.fista.step(done, gradient, shortening, self._halos, follower, steps)
         self._halos.end()
         return sums
 
@@ -145,13 +148,12 @@ class Cached:
         self._stack = stack
         self._stepper, self._local, self._planes = stepper, stepper.local, stepper.planes
         self.state, self._room, self._sketch = stepper.fista.state, room, Sketch(seed)
-        self.rounds = self._planes.is_streaming or self._local.store.is_on_disk
+        self.rounds = self._planes.is_streaming
         self.entries = Entries(self._local, self._planes, self.rounds)
         self.crosses_links = self.entries.are_stepped
         self.has_trends = self.entries.trends is not None
-        self._stream_room = StreamRoom(room)
         self.key_size = 2 * self._sketch.size
-        self.sends_early = self._local.store.is_on_disk or (self._planes.is_streaming and room > 0)
+        self.sends_early = self._planes.is_streaming and room > 0
         self._keys: list[np.ndarray] = []  # of the rows of `ahead`, for each slab and z
         self._coming: NearMisses | None = None  # planned early for the coming step
         self._used: list[NearMisses] = []  # by the step between `convolve` and `measure`
@@ -166,8 +168,6 @@ class Cached:
             return self._stepper.compute(self._whole, self._stack)
         if early and not early.has_begun:
             self._stepper.compute(early, self._stack)
-        elif early and not early.trip:
-            early.exchange()
         self._used = [early] if early else []
         if more:
             if early and not early.trip:
@@ -175,22 +175,18 @@ class Cached:
             self._used.insert(0, self._misses(more))
             if self._has_total and not self.sends_early:
                 self._used[0].when_busy.append(partial(self.entries.begin_check, self._planes.pool))
-            room = self._stack
-            if early and self._local.store.is_on_disk:
-                self._finish(early)
-                room -= self._in_memory(early)
-            if early or self._local.store.is_on_disk or not self._used[0].can_stream(self._room):
-                return self._stepper.compute(self._used[0], room)
+            if early or not self._used[0].can_stream(self._room):
+                return self._stepper.compute(self._used[0], self._stack)
             self._planes.stacks.release()
             self._used[0].stream()
             self._stepper.make(self._used[0])
-            self._finish(self._used[0])
+            self._stepper.finish(self._used[0])
 
     def are_sound(self) -> bool:
         return self.entries.are_sound()
 
     def replace(self, plan: Plan) -> None:
-        self._finish(self._coming)
+        self._stepper.finish(self._coming)
         self._coming, self._used = None, []
         self._local.team.barrier()  # until then, an owner may be working on the dropped plans
         self._planes.stacks.release()
@@ -199,9 +195,7 @@ class Cached:
         self._stepper.compute(self._used[0], self._stack)
 
     def wait(self) -> None:
-        if self._coming and self._coming.trip:
-            self._finish(self._coming)
-            self._planes.make_way_for_bands()
+        self._stepper.finish(self._coming)
 
     def step(self, done: int, shortening: float, early: Plan | None) -> Sums:
         entries, stepper, used, local = self.entries, self._stepper, self._used, self._local
@@ -219,20 +213,12 @@ class Cached:
         def adder(total: np.ndarray, first_row: int) -> object:
             return update.adder(total, (first_row, 0), transient)
 
-        def retire(replayed: range) -> None:
-            for misses in used:
-                misses.answers.retire(replayed)
-
-        data_term, size = stepper.data_term if fresh else None, sum(each.size for each in used)
-        kept = size if early else None  # the last step plans nothing, and had better write
-        gradient = Gradient(bands, data_term, entries.gradient_rows, adder, kept, retire)
+        data_term = stepper.data_term if fresh else None
+        gradient = Gradient(bands, data_term, entries.gradient_rows, adder)
         unit = halo_unit([misses.plan for misses in used], local.geometry)
         self._coming = self._misses(early) if early else None
         self._start_following()
-        sums = stepper.step(done, shortening, gradient, unit, self)
-        if self._coming:
-            self._coming.send_the_rest()
-        return sums
+        return stepper.step(done, shortening, gradient, unit, self)
 
     def measure(self) -> Measures:
         answers = np.zeros((2, self._local.geometry.convolved_planes))
@@ -244,10 +230,9 @@ class Cached:
         return Measures(keys.reshape(len(keys), -1), answers)
 
     def drain(self) -> None:
-        self._finish(self._coming)
+        self._stepper.finish(self._coming)
         if isinstance(self._planes.exchange, SocketExchange):
             self._planes.exchange.recycler.release()
-        self._stepper.fista.catch_up()
 
     def _step_past_entries(self, done: int, shortening: float) -> Sums:
         """An exact step, which only measures the keys."""
@@ -257,16 +242,9 @@ class Cached:
         return stepper.step(done, shortening, gradient, 0.0, self)
 
     def _start_following(self) -> None:
-        stacks, store = self._planes.stacks, self._local.store
-        held = {bool(each.trip): self._in_memory(each) for each in self._used}  # stacks share
-        self._stream_room.note_step(sum(held.values()))
-        if self._coming and store.is_on_disk:
-            self._coming.fit_into(self._stream_room)
         if self._coming and self._coming.can_stream(self._room):
-            stacks.release()  # the memory plan has room for a stack or a stream
+            self._planes.stacks.release()  # the memory plan has room for a stack or a stream
             self._coming.stream([each.memory for each in self._used])
-        elif self._coming and store.is_on_disk:
-            self._coming.begin_stack(self._stack)
         self._keys = []
 
     def reader(self, start: int, row: int, slab: int) -> object:
@@ -278,18 +256,8 @@ class Cached:
         if self._coming and self._coming.has_begun:
             _make(self._coming, self._stepper.fista.pool_for(band), band)
 
-    def _in_memory(self, misses: NearMisses) -> int:
-        """The most that an offloaded solve holds of their answers, in bytes."""
-        return misses.size if misses.trip else self._stack
-
     def _misses(self, plan: Plan) -> NearMisses:
         return NearMisses(self._local, self._planes, plan, self.entries)
-
-    def _finish(self, misses: NearMisses | None) -> None:
-        exchange = self._planes.exchange
-        if misses and misses.trip and isinstance(exchange, SocketExchange):
-            with self._local.timed("planes"):
-                exchange.finish(misses.trip)
 
     def _read_keys(self) -> np.ndarray:
         """For a state that no step of this solve has written."""

@@ -21,14 +21,12 @@ class Gradient(NamedTuple):
     total: np.ndarray | None = None
     """The array that keeps the gradient, if the planes are only changes to it."""
     adder: Callable[[np.ndarray, int], object] | None = None
-    """Gives the port that adds them to some rows of the `total`, which start at this one."""
+    """Gives the port that adds them to some rows of the `total`, which start at this one.
+    Without one the total is plain floats, which a `data_term` sets anew, and TV takes the step."""
     kept_bytes: int | None = None
     """The planes' size, if `bands` can give the same again in a later pass."""
     retire: Callable[[range], None] | None = None
     """Is told, before the step, which bands later passes may still ask for."""
-    descent: Descent | None = None
-    """Leaves the gradient step to TV. Its gradient is then set from the planes and the data term,
-    or without that has the planes added to it."""
 
 
 class Band(NamedTuple):
@@ -79,8 +77,8 @@ class Sweep:
         lines: Any = band.state.lines(slice(None))
         size = self.recipe.size
         pool = self._pool_for(band)
-        if descent := self.recipe.gradient.descent:
-            lines, size = descent.gradient[band.rows], -1.0 if data is None else 0.0
+        if band.total is not None and not adder:
+            lines, size = band.total, -1.0 if data is None else 0.0
         return lambda only: self._z.descend(planes, data, lines, size, total, pool, only)
 
     def descend(self, band: Band) -> Band:
@@ -95,17 +93,19 @@ class Sweep:
         yield from map(self.descend, bands)
         next(self._planes, None)  # lets it finish
 
-    def prox(self, band: Band) -> Prox:
+    def prox(self, band: Band, steps: np.ndarray | None = None, scale: float = 1.0) -> Prox:
         gradient, size, weight, momentum, nonnegative = self.recipe
-        if descent := gradient.descent:
-            steps = None if descent.steps is None else descent.steps[band.rows]
-            descent = Descent(descent.gradient[band.rows], size, steps, descent.scale)
+        total = None if gradient.adder else band.total
+        descent = None if total is None else Descent(total, size, steps, scale)
         return Prox(band.state, weight, momentum, nonnegative, self._pool_for(band), descent)
 
     def step(
-        self, band: Band, later: Band | None, readers: Readers | None = None
+        self, band: Band, later: Band | None, readers: Readers | None = None, *steps: Any
     ) -> tuple[float, float]:
-        """TV and momentum, as `Prox.step`. The `later` band must have taken its gradient step."""
+        """TV and momentum, as `Prox.step`. The `later` band must have taken its gradient step.
+
+        The `steps` are those of `prox`.
+        """
         rows, first, spare = band.rows, self.front, self._spare
         known = {row - rows.start: trial for row, trial in self.known.items()}
         self.front, self._spare = None, 1 - spare
@@ -114,7 +114,7 @@ class Sweep:
             known[rows.stop - rows.start] = self.prox(later).trial(0, band.state, trial)
             self.front = Front(trial, dual)
         rows = slice(0, band.state.shape[0])
-        return self.prox(band).step(rows, first, known, self.front, readers)
+        return self.prox(band, *steps).step(rows, first, known, self.front, readers)
 
 
 def with_next(bands: Iterator[Band]) -> Iterator[tuple[Band, Band | None]]:

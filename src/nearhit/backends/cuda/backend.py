@@ -92,7 +92,7 @@ class CudaBackend(HostBackend):
         if self.team.size == 1 and problem.cache_must_pay:  # a cached plane would cross the bus
             return replace(problem, tolerance=None)
         exact, cached = (self._place(len(problem.tv_weights), each) for each in (False, True))
-        fits = cached.entries_away <= _HOST_ENTRIES
+        fits = cached.entries_away <= _HOST_ENTRIES * (not self.store.budget.is_incremental)
         fits &= cached.traffic <= exact.traffic or not (self._one_host and problem.cache_must_pay)
         self._lacks_entries = bool(self.team.allreduce(np.array([int(not fits)]))[0])
         return replace(problem, tolerance=None) if self._lacks_entries else problem

@@ -1,7 +1,10 @@
 """Every large array of a solve on the host. The backend allocates these, and the plan sums them."""
 
+from collections.abc import Sequence
 from dataclasses import dataclass
+from enum import Enum, auto
 from functools import cached_property
+from typing import NamedTuple
 
 import numpy as np
 
@@ -16,6 +19,33 @@ DATA_TERM = "data"
 START = "data.start"
 _BY_ANGLES = Rows(1, is_even=True)
 _WAYS = "inputs", "answers"
+
+
+class Form(Enum):
+    """What a solve keeps beside its state."""
+
+    EXACT = auto()
+    INCREMENTS = auto()
+    """The default on one machine: in memory, or as `STEPS` on its disk."""
+    LEDGERS = auto()
+    """That between machines: in memory, or as `CARRIED_STEPS` on their disks."""
+    STEPS = auto()
+    CARRIED_STEPS = auto()
+
+    @property
+    def on_disk(self) -> "Form":
+        return {Form.INCREMENTS: Form.STEPS, Form.LEDGERS: Form.CARRIED_STEPS}.get(self, self)
+
+
+class Kept(NamedTuple):
+    """The arrays of one solve in some `Form`."""
+
+    totals: Sequence[Array] = ()
+    """They are passed over with the state."""
+    held: Sequence[Array] = ()
+    """For the node's rows of each plane."""
+    owed: Sequence[Array] = ()
+    trends: Sequence[Array] = ()
 
 
 @dataclass(frozen=True)
@@ -39,6 +69,16 @@ class SolveArrays:
     def state(self, solve: int) -> list[Array]:
         return state.declared(self._volume, str(solve))
 
+    def kept(self, form: Form) -> Kept:
+        trends = [*self.held_trends, *self.owned_trends]
+        return {
+            Form.EXACT: Kept(),
+            Form.INCREMENTS: Kept(self.increments),
+            Form.LEDGERS: Kept([self.gradient], [self.held, self.dues], [self.owed], trends),
+            Form.STEPS: Kept([self.offloaded_gradient]),
+            Form.CARRIED_STEPS: Kept([self.offloaded_gradient], [self.remainders], [self.owed]),
+        }[form]
+
     @property
     def start(self) -> Array:
         """A warm start's volume, since the solve may begin again."""
@@ -50,13 +90,24 @@ class SolveArrays:
 
     @property
     def gradient(self) -> Array:
-        """A cached solve's total of the results. Postponed steps can't do without it."""
+        """A cached solve's total of the results."""
         n, nz, _ = self._volume
-        return Array("gradient", (n, nz, kept_bytes(n, WHOLE)), np.uint8, is_mirrored=True)
+        return Array("gradient", (n, nz, kept_bytes(n, WHOLE)), np.uint8)
+
+    @property
+    def offloaded_gradient(self) -> Array:
+        """The same on a disk, which verifies it. Postponed steps can't do without it."""
+        return Array("gradient", self._volume, np.float32, is_mirrored=True)
+
+    @property
+    def remainders(self) -> Array:
+        """What the rounding of an offloaded solve's inputs has lost, where links are slow."""
+        planes, n, row = self._table(TREND)
+        return Array("remainders", (n, planes, row), np.uint8)
 
     @property
     def increments(self) -> tuple[Array, Array]:
-        """An incremental solve's gradient, and its last step. They fit the room of the entries.
+        """An incremental solve's gradient, and its last step.
 
         Their lines are longer than the grid's, and an odd number of cache lines apart.
         """

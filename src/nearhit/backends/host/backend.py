@@ -14,7 +14,7 @@ from nearhit.backends.host.node_planes import NodePlanes
 from nearhit.backends.host.node_rows import NodeRows
 from nearhit.backends.host.state import State
 from nearhit.cache.local.codes import Codes
-from nearhit.engine.backend import Backend, IncrementalPasses, Start, Step
+from nearhit.engine.backend import Backend, IncrementalPasses, OffloadedPasses, Start, Step
 from nearhit.engine.budget import Budget
 from nearhit.engine.partition import Partition
 from nearhit.engine.phases import PhaseTimer
@@ -92,7 +92,15 @@ class HostBackend(Backend):
 
     @property
     def has_near_planes(self) -> bool:
-        return self.steps_on_host and not (self.planes.is_streaming or self.store.is_on_disk)
+        is_near = not (self.planes.is_streaming or self.store.is_on_disk)
+        return self.steps_on_host and (is_near or self.store.budget.is_incremental)
+
+    @property
+    def steps_on_disk(self) -> bool:
+        return self.steps_on_host and self.store.is_on_disk
+
+    def offloaded(self, solve: int, step: Step) -> OffloadedPasses:
+        raise NotImplementedError("only a backend that steps on the host steps on its disk")
 
     def incremental(self, solve: int, step: Step, stiff: int) -> IncrementalPasses:
         raise NotImplementedError("only a backend that steps on the host has near planes")

@@ -14,6 +14,7 @@ from nearhit.lamino.geometry import Geometry
 from nearhit.lamino.operators.planes import Planes
 from nearhit.lamino.operators.repacking import Repacking
 from nearhit.parallel import PhasedPool, parallel_map, split, threads_of
+from nearhit.team.alone import Alone
 from nearhit.team.choice import open_exchange
 from nearhit.team.mesh import Mesh
 from nearhit.team.moving import move_layers
@@ -45,7 +46,8 @@ class NodePlanes:
     ) -> None:
         """With `by_owner`, even workers that share memory work only on their own planes."""
         self._local, self._cores, self.pool = local, hardware.cores, pool
-        self.exchange = open_exchange(local.team, pool, local.allocate, may_share, by_owner)
+        team = Alone() if local.team.size == 1 and local.store.is_on_disk else local.team
+        self.exchange = open_exchange(team, pool, local.allocate, may_share, by_owner)
         self.is_streaming = isinstance(self.exchange, SocketExchange) and local.team.size > 1
         """Whether planes cross links, so that they are best sent as soon as they are made."""
         self.has_fast_links = hardware.has_fast_links

@@ -6,7 +6,7 @@ figures against the peaks of real jobs.
 
 import math
 
-from nearhit.backends.host.arrays import SolveArrays
+from nearhit.backends.host.arrays import Form, SolveArrays
 from nearhit.cache.keys.key import FOLDS, WIDTH
 from nearhit.cache.local.codes import code_bytes
 from nearhit.engine.budget import BAND_BUFFERS, PLANE_SLOTS, Exchanges
@@ -26,8 +26,8 @@ _CACHED_SLACK_BYTES = 8 << 20
 _KEYS = 5
 """For each plane of a solve: its ledger's two, its input's and two differences of that in time.
 Planning takes as many."""
-_USUAL_MISS_SHARE = 0.8
-_USUAL_BITS = 12
+_USUAL_BITS = {Form.LEDGERS: 10, Form.STEPS: 12, Form.CARRIED_STEPS: 10}
+"""Of the forms that round their planes."""
 _FIRST_BITS = 16
 
 
@@ -35,15 +35,15 @@ class SolveScratch:
     """On the node with the most rows. No `solves` is a filtered backprojection."""
 
     def __init__(
-        self, declared: SolveArrays, operator: Planes, nodes: int, solves: int, cached: bool
+        self, declared: SolveArrays, operator: Planes, nodes: int, solves: int, form: Form
     ) -> None:
-        g = declared.geometry
+        g, cached = declared.geometry, form in _USUAL_BITS
         rows, plane, planes = math.ceil(g.n / nodes), 8 * g.n**2, g.convolved_planes
         spectrum = most_bytes([declared.spectra], 1) // g.planes
         lanes = LEAST_LANES * (1 + (nodes > MOST_UNGROUPED))  # a node relays as much as it owns
         first, usual = (
             code_bytes(piece_width(g.n), bits) if cached else 8 * g.n
-            for bits in (_FIRST_BITS, _USUAL_BITS)
+            for bits in (_FIRST_BITS, _USUAL_BITS.get(form, 0))
         )
         self.frame = 4 * max(g.height, g.padded_height) * max(g.width, g.padded_width)
         self.layer = max(plane, spectrum, self.frame)
@@ -56,7 +56,7 @@ class SolveScratch:
         work = int(_CONVOLVING_PLANES * plane) if operator.convolves else self.gridding + 2 * plane
         self.plane_thread = work + lanes * g.n * first
         """A thread's for a plane of an iteration, with its share of the exchange."""
-        tables = most_bytes([declared.kernels(operator), *[declared.owed] * cached], planes)
+        tables = most_bytes([declared.kernels(operator), *declared.kept(form).owed], planes)
         paged, whole = (BAND_BUFFERS + 1) * g.n * usual, (lanes + BAND_BUFFERS + 2) * self.layer
         self.paged_plane = PLANE_SLOTS * tables + paged
         """What it needs on top of that while planes are on disk."""
@@ -64,9 +64,10 @@ class SolveScratch:
         """The part of a thread's memory that is for the exchange, while planes are on disk."""
         self.first_misses = bool(solves) * planes * rows * first
         """The planes of the first iterations, which all miss."""
-        share = _USUAL_MISS_SHARE if cached else 1
-        self.usual_misses = int(solves * share * planes * rows * usual)
-        self.keys = cached * (solves + 1) * (_KEYS * 2 * planes + g.nz) * 4 * FOLDS * WIDTH
-        """The cache's keys of every plane, which are never offloaded."""
+        self.usual_misses = solves * planes * rows * usual
+        self.keys = (
+            (form is Form.LEDGERS) * (solves + 1) * (_KEYS * 2 * planes + g.nz) * 4 * FOLDS * WIDTH
+        )
+        """The cache's keys of every plane."""
         self.fixed = (nodes > 1) * _HALO_BYTES * g.nz * g.n
         self.fixed += cached * min(_CACHED_SLACK_BYTES, rows * g.nz * g.n // 2)

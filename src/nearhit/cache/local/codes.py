@@ -163,7 +163,11 @@ class Update:
         """The places at which a port has met damage so far. It has read those pieces as zeros."""
 
     def sender(self, kept: np.ndarray, codes: Codes, origin: tuple[int, int] = (0, 0)) -> Port:
-        """`codes = round(values - kept)`, `kept += codes`, and `values = kept`."""
+        """`codes = round(values - kept)`, `kept += codes`, and `values = kept`.
+
+        A table of `TREND` bits carries the rounding's loss instead: `codes = round(values + kept)`,
+        and `kept += values - codes`.
+        """
         return codes._port(_SEND, self.part(kept, origin))
 
     def payer(

@@ -35,6 +35,16 @@ INLINE void pass_send(const Coder *c, Where at, Floats *given, const int room) {
     if (!c->table.bits) return encode(c, at, given, room);
     Floats sent[VECTORS];
     char *kept = piece_of(c, &c->table, at);
+    if (c->table.bits == TREND) { /* it keeps only what the rounding loses */
+        Words made[VECTORS / 4];
+        const char *lost = to_build_on(&c->table, at, kept, TREND);
+        EACH_VECTOR sent[i] = given[i] += levels_at(lost, i, 8) * *units_of(lost, TREND);
+        encode(c, at, sent, room);
+        EACH_VECTOR sent[i] = given[i] - sent[i];
+        const float unit = furthest(peaks(sent)) * (1 / MOST_LEVEL);
+        narrow(sent, inverse_of(unit), made, 8);
+        return seal(&c->table, at, kept, made, &unit, TREND);
+    }
     const Floats *old = (const Floats *)to_build_on(&c->table, at, kept, WHOLE);
     EACH_VECTOR sent[i] = given[i] - old[i];
     encode(c, at, sent, room);
@@ -100,14 +110,15 @@ static int is_usable(const Coder *c) {
     const Py_buffer *v = c->views;
     const Port *p = &c->port;
     const Py_ssize_t slots = v[CODES].obj && v[CODES].ndim ? v[CODES].shape[0] : 0;
-    int usable = fits(&c->table, c->action == ANSWER ? OWED : WHOLE, p, slots) && fits(&c->trend, TREND, p, slots);
+    const int kept = c->action == ANSWER ? OWED : c->action == SEND && c->table.bits == TREND ? TREND : WHOLE;
+    int usable = fits(&c->table, kept, p, slots) && fits(&c->trend, TREND, p, slots);
     usable &= fits(&c->dues, DUES, p, slots) && (c->action == PAY || !c->dues.bits);
     if (c->action == PAY || c->action == ADD) usable &= c->table.bits && (c->action == PAY || !c->table.packed);
     if (c->action == ANSWER) usable &= v[FIGURES].len == 16 * p->rows;
     if (c->action == PAY) usable &= v[FIGURES].len == (Py_ssize_t)sizeof(Terms) * p->places;
     if (c->trend.bits) usable &= v[FACTORS].len == 4 * TREND_FACTORS * p->places;
     if (c->action != ADD) {
-        usable &= 1ull << c->bits % 64 & 0x10001157Cull && holds(v + CODES, p, slots, code_bytes(c->bits));
+        usable &= 1ull << c->bits % 64 & 0x10001557Cull && holds(v + CODES, p, slots, code_bytes(c->bits));
         usable &= v[SLOTS].len == 4 * p->places;
         if (v[UNITS].obj) usable &= v[UNITS].len == 4 * p->places && (c->bits == 8 || c->bits == 16);
         for (Py_ssize_t i = 0; usable && i < p->places; i++) usable = ((int32_t *)v[SLOTS].buf)[i] < slots;

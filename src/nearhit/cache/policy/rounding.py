@@ -24,11 +24,11 @@ def fewest_bits(inputs: float, answers: float, allowed: float) -> Bits:
     Sixteen always do, unless no error is allowed or a norm is not finite.
     """
     most = WIDTHS[-2] if allowed > 0 and np.isfinite(inputs + answers) else WHOLE
-    out, back = (min(_first_within(WIDTHS, norm, allowed), most) for norm in (inputs, answers))
+    out, back = (min(first_within(WIDTHS, norm, allowed), most) for norm in (inputs, answers))
     return Bits(out, max(back, _LEAST_ANSWER))
 
 
-def _first_within(
+def first_within(
     widths: tuple[int, ...], norm: np.ndarray | float, allowed: np.ndarray | float
 ) -> int:
     return next((bits for bits in widths if np.all(_LOST / 2**bits * norm <= allowed)), WHOLE)

@@ -55,6 +55,13 @@ class Momenta(NamedTuple):
         return cls(*(momentum(max(iteration - back, 0)) for back in range(3)))
 
 
+def repayment_of(momenta: Momenta, leads: bool = False, has_rested: bool = False) -> Repayment:
+    """For a location's answer. What was owed during a rest counts for that iteration too."""
+    now, last, _ = (1 - _FADING * (1 - each) for each in momenta)
+    share = float(np.interp(momenta.now, *_REPAID)) * (_REPAID_IN_A_LEAD if leads else 1)
+    return Repayment(share, now * last, now) if has_rested else Repayment(share, now, 0.0)
+
+
 class Turn(NamedTuple):
     """What the locations do in one iteration. Each array has a flag for each."""
 
@@ -76,13 +83,7 @@ class Turn(NamedTuple):
         return np.asarray(self.leads | self.has_led)
 
     def repayment(self, location: int) -> Repayment:
-        """For its answer. What was owed during a rest counts for that iteration too."""
-        now, last, _ = (1 - _FADING * (1 - each) for each in self.momenta)
-        share = float(np.interp(self.momenta.now, *_REPAID))
-        share *= _REPAID_IN_A_LEAD if self.leads[location] else 1
-        if self.has_rested[location]:
-            return Repayment(share, now * last, now)
-        return Repayment(share, now, 0.0)
+        return repayment_of(self.momenta, self.leads[location], self.has_rested[location])
 
     def trend_factors(self, fresh: bool) -> np.ndarray:
         """As `Update.trend` takes them: float32 `[inputs or answers, location, 3]`.

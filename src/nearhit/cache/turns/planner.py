@@ -36,7 +36,7 @@ _LEARNING = 3  # iterations
 """From that momentum on, and once they have learned, trends leave under a quarter of a change."""
 _SHARE_ON_DISK = 1.4
 """The same where all bits count. The next width up loses about half an octave less than this."""
-_WEAK_DAMPING = 0.3
+WEAK_DAMPING = 0.3
 _LONGEST_UNDAMPED = 16
 """With weaker damping, entries start afresh after so many iterations. A sum of differences keeps
 single precision's errors, and momentum amplifies an error that lasts."""
@@ -59,6 +59,11 @@ class Plan(NamedTuple):
     both in the input's units."""
     stepped: np.ndarray | None = None
     """The same in their own units, if the codes are stepped. The `bits` are then only room."""
+
+
+def stepped_room(bits: Bits) -> Bits:
+    narrow, wide = STEPPED_WIDTHS
+    return Bits(*(narrow if each <= narrow else wide for each in bits))
 
 
 class _Inputs(NamedTuple):
@@ -206,7 +211,7 @@ class Planner:
             return Plan(np.arange(self._count), Bits(WHOLE, WHOLE), None)
         if not last:
             return self._plan(~self._none, self._fresh_turn(inputs.at), inputs)._replace(fresh=True)
-        is_undamped = self._allowance and self._allowance.damping < _WEAK_DAMPING
+        is_undamped = self._allowance and self._allowance.damping < WEAK_DAMPING
         if is_undamped and self._since_fresh >= _LONGEST_UNDAMPED:
             return self._plan_afresh(inputs.at)
         leads = able & (np.arange(iteration, iteration + self._count) % 2 == 0)
@@ -228,8 +233,7 @@ class Planner:
             return Plan(places, bits, turn)
         if not self._cross_links:
             return Plan(places, bits, turn, errors=errors)
-        narrow, wide = STEPPED_WIDTHS
-        bits = Bits(*(narrow if each <= narrow else wide for each in bits))
+        bits = stepped_room(bits)
         return Plan(places, bits, turn, errors=errors, stepped=errors * [[1], [self._norm]])
 
     def _bits(self, distance: np.ndarray, gain: np.ndarray, errors: np.ndarray, turn: Turn) -> Bits:

@@ -1,18 +1,16 @@
 """Where the cache can't pay, a new job is solved exactly."""
 
-import os
-
 from msgspec.structs import replace
 
-from nearhit.cache.remote.fetch import SOCKETS_ONLY_VARIABLE
+from nearhit.backends.host.arrays import Form
 from nearhit.cluster.membership.member import Member
 from nearhit.engine.payoff import Route, chosen, is_too_sensitive
-from nearhit.jobs.queue.room import memory_left
 from nearhit.recon.job.options import Options
 from nearhit.recon.job.prepared import PreparedJob
 from nearhit.recon.job.spec import JobSpec
-from nearhit.recon.queue.capacity import needs_of
+from nearhit.recon.queue.capacity import default_form
 
+_ROUTES = {Form.EXACT: Route.CRAMPED, Form.INCREMENTS: Route.NEAR, Form.LEDGERS: Route.LINKS}
 _EXACT = (
     "the cache would not pay on this job, which is small, thin, offset, untilted, very uneven or "
     "short of memory, so it is solved exactly; --cache on keeps the cache on in a new job"
@@ -25,7 +23,8 @@ _TOO_SENSITIVE = (
 
 def exact_unless_reuse_pays(spec: JobSpec, options: Options, nodes: list[Member]) -> JobSpec:
     """The job keeps its id, so a stored run of the same command goes on as it began."""
-    route = _route(spec, nodes[: options.nodes][: spec.most_nodes])
+    team = nodes[: options.nodes][: spec.most_nodes]
+    route = _ROUTES[default_form(PreparedJob.expected(spec), team)] if team else Route.LINKS
     solved = (
         (zoom.coarse, zoom.fine)
         if (zoom := PreparedJob.expected(spec).zoom)
@@ -36,21 +35,6 @@ def exact_unless_reuse_pays(spec: JobSpec, options: Options, nodes: list[Member]
     choices = [chosen(each, spec.survey, is_asked_for, route) for each in problems]
     choice = next((each for each in choices if each.tolerance is not None), choices[0])
     return replace(spec, problem=replace(choice, geometry=spec.problem.geometry))
-
-
-def _route(spec: JobSpec, team: list[Member]) -> Route:
-    if len({node.host for node in team}) != 1:
-        return Route.LINKS
-    exact = replace(spec, problem=replace(spec.problem, tolerance=None))
-    needs, exact_needs = (needs_of(PreparedJob.expected(each), team) for each in (spec, exact))
-    limit, node = memory_left(team, team)
-    if limit < needs.iterating_memory:
-        return Route.CRAMPED
-    if len(team) > 1 and os.environ.get(SOCKETS_ONLY_VARIABLE):
-        return Route.LINKS
-    if not node.memory or limit >= needs.sharing_memory:
-        return Route.NEAR
-    return Route.CRAMPED if limit >= exact_needs.sharing_memory else Route.LINKS
 
 
 def notices(spec: JobSpec, options: Options) -> list[str]:

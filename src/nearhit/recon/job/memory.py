@@ -1,13 +1,14 @@
 """How much memory and disk a job needs on each node, and how it lives within less."""
 
 import math
+from collections.abc import Callable
 from dataclasses import dataclass, field, replace
 from typing import Any, NamedTuple
 
 import numpy as np
 
 from nearhit.alignment.plan import Plan
-from nearhit.backends.host.arrays import SolveArrays
+from nearhit.backends.host.arrays import Form, SolveArrays
 from nearhit.backends.host.scratch import SolveScratch
 from nearhit.checks.geometry.sampling import Sampling, is_arc
 from nearhit.cluster.resources import size_text
@@ -85,6 +86,31 @@ class _Binning(NamedTuple):
         return cls(_REFERENCES * (raw - prepared) >> 20 << 20, _FRAMES_PER_THREAD * more)
 
 
+class _OfForm(NamedTuple):
+    """Those of the `MemoryNeeds` that depend on the `Form`."""
+
+    totals: int
+    held: int
+    owed: int
+    trends: int
+    keys: int
+    first_misses: int
+    usual_misses: int
+    plane_thread: int
+    paged_plane: int
+    exchanging: Exchanges
+    form: Form
+
+    @classmethod
+    def of(
+        cls, declared: SolveArrays, operator: Planes, nodes: int, solves: int, form: Form
+    ) -> "_OfForm":
+        scratch = SolveScratch(declared, operator, nodes, solves, form)
+        kept = {n: solves * most_bytes(a, nodes) for n, a in declared.kept(form)._asdict().items()}
+        found: dict[str, Any] = vars(scratch) | kept | {"form": form}
+        return cls(*(found[name] for name in cls._fields))
+
+
 @dataclass(frozen=True)
 class MemoryNeeds:
     """Bytes on the node with the most rows: sums of `SolveArrays`, and its `SolveScratch`."""
@@ -101,7 +127,7 @@ class MemoryNeeds:
     solver: int
     """The solves' own states, which are saved."""
     totals: int
-    """The cache's total of the results, which is passed over with the state."""
+    """This and the next three are those of `Kept`."""
     held: int
     owed: int
     trends: int
@@ -117,7 +143,9 @@ class MemoryNeeds:
     """One more volume if the columns beside the detector are filled again, and the spectra and
     the former fill if its gaps are."""
     saves: bool
-    cached: bool
+    form: Form
+    on_disk: _OfForm
+    """What takes the place of some of these if the state is offloaded."""
     cores: int
     fixed: int
     row_thread: int
@@ -150,7 +178,7 @@ class MemoryNeeds:
         nodes: int,
         cores: int,
         solves: int = 1,
-        cached: bool = True,
+        form: Form = Form.LEDGERS,
         stripes: bool = False,
         gaps: float = 0.0,
         bin_factor: int = 1,
@@ -162,10 +190,10 @@ class MemoryNeeds:
         `gaps` is the share of the detector that has to be filled, and `decoding` the scan's
         `decoding_bytes`.
         """
-        g, cached = geometry, cached and solves > 0
+        g, form = geometry, form if solves else Form.EXACT
         nodes = min(nodes, most_nodes(g))
         declared, operator = SolveArrays(g), Planes(g)
-        scratch = SolveScratch(declared, operator, nodes, solves, cached)
+        scratch = SolveScratch(declared, operator, nodes, solves, form)
 
         def size(*arrays: Array) -> int:
             return most_bytes(arrays, nodes)
@@ -194,25 +222,16 @@ class MemoryNeeds:
             volume=size(declared.data_term),
             planes=size(declared.planes),
             solver=solves * size(*declared.state(0)),
-            totals=cached * solves * size(declared.gradient),
-            held=cached * solves * size(declared.held, declared.dues),
-            owed=cached * solves * size(declared.owed),
-            trends=cached * solves * size(*declared.held_trends, *declared.owned_trends),
-            keys=scratch.keys,
+            **_OfForm.of(declared, operator, nodes, solves, form)._asdict(),
+            on_disk=_OfForm.of(declared, operator, nodes, solves, form.on_disk),
             kernels=bool(solves) * size(declared.kernels(operator)),
-            first_misses=scratch.first_misses,
-            usual_misses=scratch.usual_misses,
             spectra=spectra,
             frames=stripes * size(declared.projections(g.height + instrument.more_rows, g.width)),
             fill=bool(solves) * (g.refilled * size(declared.margin_fill) + in_gaps),
             saves=nodes > 1 and solves > 0,
-            cached=cached,
             cores=cores,
             fixed=_PROCESSES + libraries + decoding + scratch.fixed,
             row_thread=scratch.row_thread,
-            plane_thread=scratch.plane_thread,
-            paged_plane=scratch.paged_plane,
-            exchanging=scratch.exchanging,
             frame_thread=reading,
             setup_thread=max(filtering, scratch.gridding, reading) + scratch.setup_lanes,
             plane=scratch.layer,
@@ -237,9 +256,18 @@ class MemoryNeeds:
         return replace(self, growth=1.0, stages_last=growth > 1 and not saves_often, **sizes)
 
     @property
+    def offloaded(self) -> "MemoryNeeds":
+        return replace(self, **self.on_disk._asdict())
+
+    @property
+    def cached(self) -> bool:
+        """Whether the planes are rounded, and the data term is seldom read."""
+        return self.form not in (Form.EXACT, Form.INCREMENTS)
+
+    @property
     def state(self) -> int:
         """The arrays that iterations pass over."""
-        exact = 0 if self.cached else self.volume + self.first_misses
+        exact = (self.form is Form.EXACT) * self.volume + (not self.cached) * self.first_misses
         return self.changing + self.kernels + exact
 
     @property
@@ -314,17 +342,16 @@ class MemoryNeeds:
             bands = max(block * self.rows // size // band, 1)
             return PAGE * self.layers * (math.ceil(self.rows / (bands * band)) + 1)
 
-        stacks = self.planes + padding(self.planes, budget.stack_block)
-        if self.cached:  # each solve reads one stack, fills one, and keeps those of its replays
-            held = self.held // self.solves
-            padded = (2 + budget.postponed) * padding(held, budget.stack_block)
-            padded += 2 * padding(held, budget.held_block)  # entries and dues
-            kept = bool(budget.postponed) * int(MOST_KEPT * (self.solver + self.totals))
-            stacks = max(stacks, 2 * self.held + kept + self.solves * padded)
+        stacks, on_disk = self.planes + padding(self.planes, budget.stack_block), self.offloaded
+        if on_disk.cached:  # each solve reads one stack, fills one, and keeps those of its replays
+            whole = 2 * on_disk.first_misses
+            padded = (2 + budget.postponed) * padding(whole, budget.stack_block)
+            kept = bool(budget.postponed) * int(MOST_KEPT * (self.solver + on_disk.totals))
+            stacks = max(stacks, kept + self.solves * (2 * whole + padded))
         passing = max(self.spectra + self.frames + self.planes, self.kernels + stacks)
         passing += self.is_warm * self.volume
-        mirrors = self.totals
-        return int(_PADDING * (self.changing + mirrors + self.volume + self.fill + passing))
+        mirrors = on_disk.totals
+        return int(_PADDING * (on_disk.changing + mirrors + self.volume + self.fill + passing))
 
     def budget(self, limit: int, whose: str) -> Budget:
         """How to run within `limit`. `whose` says where the limit comes from, for a refusal."""
@@ -333,11 +360,16 @@ class MemoryNeeds:
                 f"this job needs at least {size_text(self.least_memory)} on each node, and {whose} "
                 f"is {size_text(limit, is_room=True)}. Allow more memory, or bin the scan."
             )
-        cores = max(n for n in range(self.cores + 1) if not n or self._in_memory(n) <= limit)
-        # The disk is so slow that half of the cores are worth more than all of them with it.
-        if 2 * cores < self.cores and limit - self.fixed >= Offloading(self).least:
+        if self.offloads_within(limit) and limit - self.fixed >= Offloading(self).least:
             return Offloading(self).budget(limit - self.fixed)
-        return self._resident(limit, cores)
+        return self._resident(limit, self._cores_within(limit))
+
+    def offloads_within(self, limit: int) -> bool:
+        """The disk is so slow that half of the cores are worth more than all of them with it."""
+        return 2 * self._cores_within(limit) < self.cores
+
+    def _cores_within(self, limit: int) -> int:
+        return max(n for n in range(self.cores + 1) if not n or self._in_memory(n) <= limit)
 
     @property
     def changing(self) -> int:
@@ -394,10 +426,31 @@ class MemoryNeeds:
             stack=self._stack + spare,
             streams=self.first_misses * self.cached + spare,
             has_trends=has_trends,
+            is_incremental=self.form is Form.INCREMENTS,
             snapshot=snapshot,
             roomy=setting_up - self.gap_solve
             >= cores * self.setup_thread + self.changing + self.kernels,
         )
+
+
+def form_on_one_machine(
+    needs_in: Callable[[Form], MemoryNeeds], limit: int, is_limited: bool
+) -> Form:
+    """That in which a default job is fastest there. The `limit` is the user's if it `is_limited`.
+
+    See `journal/decisions/offloading/no-ledger-on-disk.md`.
+    """
+    exact, near, apart = map(needs_in, (Form.EXACT, Form.INCREMENTS, Form.LEDGERS))
+
+    def shares_memory(needs: MemoryNeeds) -> bool:
+        return not is_limited or limit >= needs.sharing_memory
+
+    if exact.offloads_within(limit):
+        return Form.INCREMENTS if limit >= near.least_memory else Form.EXACT
+    if limit >= near.iterating_memory and shares_memory(near):
+        return Form.INCREMENTS
+    crosses_sockets = not shares_memory(exact) and limit >= apart.iterating_memory
+    return Form.LEDGERS if crosses_sockets else Form.EXACT
 
 
 def examining_threads(

@@ -1,12 +1,13 @@
 """How a job whose state is larger than memory divides the memory that it has."""
 
-from dataclasses import dataclass
 from typing import TYPE_CHECKING, NamedTuple
 
+from nearhit.backends.host.arrays import Form
 from nearhit.engine.budget import (
     BAND_BUFFERS,
     FRESH_SLOTS,
     LEAST_SLOTS,
+    REMAINDER_SLOTS,
     STREAMED_COPIES,
     WINDOWS_AHEAD,
     Budget,
@@ -29,6 +30,8 @@ _THREAD_VOXELS = 1 << 18
 """A band has so many for each thread, so that handing it on is a small part of its time."""
 _THICK_BAND = 8
 """Rows. A thinner band costs the cores more, since TV works on its first row apart."""
+_JOINED_RUNS = 16
+"""Bands that stay in memory are joined for TV, to at most a node's rows over this."""
 _SEAMS = 0.1
 """The share of such a band that TV keeps on top, for the seams between its tiles."""
 _MOST_POSTPONED = 2
@@ -36,8 +39,8 @@ _MOST_POSTPONED = 2
 
 See journal/decisions/offloading/band-pipeline.md.
 """
-_LONG_TRANSFER, _SHORT_TRANSFER = 96 << 10, 16 << 10
-"""A plane's part of a block: of held inputs, and of a stack, whose planes move in groups."""
+_LONG_TRANSFER = 96 << 10
+"""A plane's part of a block of a stack."""
 _CHECKSUM_BYTES = 8  # in memory, for each such part
 _STACK_CROSSINGS = 3
 """How many more times a byte of a stack goes to or from the disk if it has no memory."""
@@ -56,8 +59,6 @@ class _Pass(NamedTuple):
     joined_rows: int
     slots: int
     postponed: int
-    held_block: int
-    held_ring: int
     stack_block: int
     overlaps: bool
     memory: int
@@ -66,9 +67,9 @@ class _Pass(NamedTuple):
     """Between passes too."""
 
 
-@dataclass(frozen=True)
 class Offloading:
-    needs: "MemoryNeeds"
+    def __init__(self, needs: "MemoryNeeds") -> None:
+        self.needs = needs.offloaded
 
     @property
     def _row(self) -> int:
@@ -106,36 +107,21 @@ class Offloading:
             row = int(FRESH_SLOTS * data) if needs.cached else data
         # A step fills a stack and reads one, and for each replay reads or writes another.
         stacks = (1 + overlaps) * (2 + postponed)
-        stack = min(blocks // (1 + needs.cached) // stacks, needs.layers * _LONG_TRANSFER)
-        stack = min(stack, needs.layers * _SHORT_TRANSFER) if needs.cached else stack
-        solves, longest = max(needs.solves, 1), needs.layers * _LONG_TRANSFER
-        dues = needs.held // solves // 3  # a ledger's entries are twice as large
-        bands = self._band(2 * dues, band_rows) + self._band(dues, band_rows)
-        bands *= min(band_rows, 2)
-        ring = needs.cached * max(min(blocks - stacks * stack, 2 * longest), bands)
-        held, planes = min(ring // 2, longest), ring
-        widest = (1 + needs.cached) * needs.first_misses  # but such a stack is not replayed
-        planes += (stacks - 2 * postponed) * max(stack, self._band(widest, band_rows))
-        planes += 2 * postponed * max(stack, self._band(needs.first_misses, band_rows))
-        planes = max(planes - lanes, ring)
-        bands = (slots * band_rows + 2 * (band_rows == 1)) * row  # the last has two rows
+        stack = min(blocks // stacks, needs.layers * _LONG_TRANSFER)
+        solves, rows = max(needs.solves, 1), max(band_rows, 2)
+        rounded = max(stack, self._band(needs.first_misses, band_rows))
+        whole = max(stack, self._band((1 + needs.cached) * needs.first_misses, band_rows))
+        planes = (1 + overlaps) * whole + (stacks - 1 - overlaps) * rounded  # a refresh's are whole
+        last = 2 * (band_rows == 1)  # the last band has two rows
+        remainders = (REMAINDER_SLOTS * band_rows + last) * needs.held // solves // needs.rows
+        planes, bands = max(planes - lanes, 0) + remainders, (slots * band_rows + last) * row
         lasting = postponed * _ROWS_OF_A_REPLAY * data * solves
-        joined = bool(blocks) * max(min(needs.rows // 8, 2 * _THICK_BAND), _THICK_BAND)
-        lasting += int(_SEAMS * joined * needs.solver / needs.rows)
-        files = 1 + needs.cached * solves * (3 + postponed)
-        lasting += needs.keys + _CHECKSUM_BYTES * files * needs.layers * needs.rows // band_rows
-        return _Pass(
-            band_rows,
-            joined,
-            slots,
-            postponed,
-            held,
-            ring,
-            stack,
-            overlaps,
-            bands + planes,
-            lasting,
-        )
+        joined = bool(blocks) * min(needs.rows // _JOINED_RUNS, 2 * _THICK_BAND)
+        lasting += int(_SEAMS * max(joined, rows) * needs.solver / needs.rows)
+        lasting += needs.cached * solves * max(joined, rows) * data  # TV's steps
+        files = 1 + needs.cached * solves * (1 + postponed)
+        lasting += _CHECKSUM_BYTES * files * needs.layers * needs.rows // band_rows
+        return _Pass(band_rows, joined, slots, postponed, stack, overlaps, bands + planes, lasting)
 
     @property
     def _least_pass(self) -> _Pass:
@@ -156,7 +142,9 @@ class Offloading:
             stack = min(spare(each), needs.usual_misses)  # which gets memory first
             on_disk = max(needs.solver + needs.totals - spare(each) + stack, 0)
             planes = _STACK_CROSSINGS * (needs.usual_misses - stack)
-            return planes + on_disk * (1 + 1 / (1 + each.postponed))
+            planes += (each.postponed * needs.usual_misses + bool(each.postponed) * stack) // 2
+            written = 1 + needs.totals / (needs.solver + needs.totals)  # with the mirror
+            return planes + on_disk * (1 + written / (1 + each.postponed))
 
         def thickest(postponed: int, resident: bool) -> _Pass:
             """Bands grow into whatever the planes would leave unused."""
@@ -170,7 +158,7 @@ class Offloading:
         band_rows = max(min(wanted, int(_PHASE_SHARE * room) // self._least_pass.memory), 1)
         blocks, most = (
             int(_BLOCK_SHARE * room),
-            needs.cached * min(needs.cores // 2, _MOST_POSTPONED),
+            needs.cached * min(needs.cores - 1, _MOST_POSTPONED),
         )
         most, ending = 0 if lanes else most, room - self._setup_on_disk
         if needs.cached and not moved(best := thickest(0, True)) and spare(best) <= ending:
@@ -253,8 +241,6 @@ class Offloading:
             band_rows=passing.band_rows,
             joined_rows=passing.joined_rows,
             slots=passing.slots,
-            held_block=passing.held_block,
-            held_ring=passing.held_ring,
             stack_block=passing.stack_block,
             overlaps=passing.overlaps,
             exchanges=exchanges,
@@ -264,4 +250,5 @@ class Offloading:
             data=data,
             stack=stack,
             streams=streams,
+            is_incremental=needs.form is Form.STEPS,
         )

@@ -6,10 +6,13 @@ import shutil
 from collections.abc import Callable, Sequence
 from contextlib import suppress
 from dataclasses import replace
+from functools import partial
 from typing import NamedTuple
 
 import numpy as np
 
+from nearhit.backends.host.arrays import Form
+from nearhit.cache.remote.fetch import SOCKETS_ONLY_VARIABLE
 from nearhit.checks.geometry.roll import can_fill_corners, corners_to_fill
 from nearhit.cluster.handle import Cluster, Member
 from nearhit.cluster.resources import machine_identity, size_text
@@ -28,7 +31,7 @@ from nearhit.jobs.queue.room import (
     solving_nodes,
 )
 from nearhit.lamino.geometry import Geometry
-from nearhit.recon.job.memory import Instrument, MemoryNeeds
+from nearhit.recon.job.memory import Instrument, MemoryNeeds, form_on_one_machine
 from nearhit.recon.job.prepared import PreparedJob
 from nearhit.recon.job.region_memory import needs_with_zoom
 from nearhit.recon.job.spec import FORMAT, JobSpec
@@ -48,8 +51,26 @@ _GROWTHS_TRIED = 32
 
 
 def needs_of(prepared: PreparedJob, team: list[Member], any_roll: bool = False) -> MemoryNeeds:
-    needs = _needs(prepared, len(team), max(node.cores for node in team), any_roll)
-    return replace(_on(team, needs), growth=useful_growth(prepared, team))
+    needs = _needs_on(prepared, team, _form(prepared, team), any_roll)
+    return replace(needs, growth=useful_growth(prepared, team))
+
+
+def default_form(prepared: PreparedJob, team: list[Member]) -> Form:
+    """That in which this team solves fastest, if the cache is safe."""
+    is_apart = len({node.host for node in team}) > 1
+    if is_apart or (len(team) > 1 and os.environ.get(SOCKETS_ONLY_VARIABLE)):
+        return Form.LEDGERS
+    limit, node = memory_left(team, team)
+    return form_on_one_machine(partial(_needs_on, prepared, team), limit, bool(node.memory))
+
+
+def _form(prepared: PreparedJob, team: list[Member] | None = None) -> Form:
+    """A stored job stays cached or exact. Without a `team`, it has the form that needs most."""
+    if prepared.problem.tolerance is None:
+        return Form.EXACT
+    may_be_near = team and prepared.problem.cache_must_pay
+    is_near = may_be_near and default_form(prepared, team or []) is not Form.LEDGERS
+    return Form.INCREMENTS if is_near else Form.LEDGERS
 
 
 def useful_growth(prepared: PreparedJob, team: list[Member]) -> float:
@@ -65,8 +86,11 @@ def with_disks(needs: MemoryNeeds, disks: int) -> MemoryNeeds:
     return replace(needs, saves=saves)
 
 
-def _on(nodes: list[Member], needs: MemoryNeeds) -> MemoryNeeds:
-    return needs.with_encryption() if any(node.encrypts for node in nodes) else needs
+def _needs_on(
+    prepared: PreparedJob, team: list[Member], form: Form, any_roll: bool = False
+) -> MemoryNeeds:
+    needs = _needs(prepared, len(team), max(node.cores for node in team), form, any_roll)
+    return needs.with_encryption() if any(node.encrypts for node in team) else needs
 
 
 class JobSizing(NamedTuple):
@@ -74,14 +98,16 @@ class JobSizing(NamedTuple):
 
     prepared: PreparedJob
     growth: float = 1.0
-    """As in `MemoryNeeds`, once the team is known."""
+    form: Form | None = None
+    """Both as in `MemoryNeeds`, once the team is known."""
 
     @property
     def leeway(self) -> int:
         return _LEEWAY * _is_earlier(self.prepared.spec)
 
     def needs(self, nodes: int, cores: int, encrypts: bool, disks: int) -> MemoryNeeds:
-        needs = replace(_needs(self.prepared, nodes, cores), growth=self.growth)
+        form = self.form or _form(self.prepared)
+        needs = replace(_needs(self.prepared, nodes, cores, form), growth=self.growth)
         return with_disks(needs.with_encryption() if encrypts else needs, disks)
 
     def disk(self, team: list[Member], disks: int, memory: int, copies: int) -> int:
@@ -127,7 +153,7 @@ def agree_on_room(
 ) -> Room:
     """Collective. The job's reservation sets it, or else the node with the least memory."""
     needs = needs_of(prepared, team)
-    sizing = JobSizing(prepared, needs.growth)
+    sizing = JobSizing(prepared, needs.growth, needs.form)
     mine = Queue(cluster).renew(job, sizing, team) if mesh.rank == 0 else 0
     limit, (_, tightest) = mesh.share(mine, int), memory_left(team, team)
     if mesh.size == 1:
@@ -179,7 +205,9 @@ def corner_share(geometry: Geometry, any_roll: bool = False) -> float:
     return 0.0 if corners is None else float(corners.mean())
 
 
-def _needs(prepared: PreparedJob, nodes: int, cores: int, any_roll: bool = False) -> MemoryNeeds:
+def _needs(
+    prepared: PreparedJob, nodes: int, cores: int, form: Form, any_roll: bool = False
+) -> MemoryNeeds:
     asked, problem, zoom = prepared.spec.request, prepared.problem, prepared.zoom
     moves = bool(asked.aligns or prepared.shifts or zoom)
 
@@ -189,7 +217,7 @@ def _needs(prepared: PreparedJob, nodes: int, cores: int, any_roll: bool = False
             nodes,
             cores,
             solves,
-            problem.tolerance is not None,
+            form,
             prepared.spec.source.remove_stripe_method != "none",
             prepared.spec.gaps + corner_share(prepared.geometry, any_roll),
             prepared.spec.source.bin_factor,
@@ -263,7 +291,9 @@ def check_nodes(
 
 def check_any_team_fits(prepared: PreparedJob, memory: int, nodes: int | None) -> None:
     """Before the nodes are known. The most of them, with a core each, need the least."""
-    _needs(prepared, nodes or prepared.spec.most_nodes, 1).budget(memory, "--memory")
+    _needs(prepared, nodes or prepared.spec.most_nodes, 1, _form(prepared)).budget(
+        memory, "--memory"
+    )
 
 
 def must_share_files(

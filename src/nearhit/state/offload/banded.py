@@ -57,9 +57,9 @@ class _File:
         self._first, self._before = table[:, :4], table[:, 4]
         self.file.cut(layers * len(first))
 
-    def of_block(self, block: int, layers: np.ndarray, places: np.ndarray) -> Part:
-        """These layers of one block, for a buffer that has them in these places."""
-        return self.file, self._pieces(self._pieces_of[block], layers, places).reshape(-1, 4)
+    def of_block(self, block: int, layers: np.ndarray) -> Part:
+        """These first layers of one block."""
+        return self.file, self._pieces(self._pieces_of[block], layers, layers).reshape(-1, 4)
 
     def of_group(self, layers: np.ndarray) -> Part:
         """These layers of every block, for a buffer that has them side by side, block by block."""
@@ -114,11 +114,6 @@ class Banded:
         self._retired: _File | None = None  # each block is one layer of it, without any gaps
         self._to_keep: Container[int] | None = None
 
-    def forgive(self, on_damage: Callable[[], None]) -> None:
-        """Call this, instead of failing, before damage is used."""
-        if self._file:
-            self._file.file.on_damage = on_damage
-
     def retire(self, kept_bands: Iterable[int]) -> None:
         """The next pass over the bands frees their memory as it goes, if there are several.
 
@@ -136,28 +131,12 @@ class Banded:
         fill what it is given. It holds two blocks in memory, or three if it both reads and writes.
         Without `overlaps` it holds one. A pass that writes must be run to its end.
         """
-        every, slots = np.arange(self.shape[0]), 1 + (read + write) * self._overlaps
-        return (band for band, _ in self._bands(every, read, write, order, slots))
-
-    def update(
-        self, layers: np.ndarray, read: bool, room: int
-    ) -> Iterator[tuple[np.ndarray, bool]]:
-        """The same for changing only these `layers`, with `room` bytes or a block of them.
-
-        It also says whether each band is *packed*: one from the disk has only them, in their order.
-        """
-        pitch = max(self._file.pitches.values()) if self._file else 1
-        slots = min(max(room // max(pitch * len(layers), 1), 1), 3)
-        return self._bands(layers, read, True, None, slots)
-
-    def _bands(
-        self, layers: np.ndarray, read: bool, write: bool, order: Sequence[int] | None, slots: int
-    ) -> Iterator[tuple[np.ndarray, bool]]:
+        layers, slots = np.arange(self.shape[0]), 1 + (read + write) * self._overlaps
         chosen = range(len(self.cuts)) if order is None else order
         visits = [(block, [*bands]) for block, bands in groupby(chosen, self._block_of.__getitem__)]
         changes = write or self._to_keep is not None
         assert not changes or len(dict(visits)) == len(visits), "a block can change only once"
-        places, first = np.arange(count := len(layers)), np.arange(1)
+        count, first = len(layers), np.arange(1)
         file, retired = self._file, self._retired
         on_disk, moved = (each.pitches if each else {} for each in (file, retired))
         size = max(count * max(on_disk.values(), default=0), max(moved.values(), default=0))
@@ -165,9 +144,9 @@ class Banded:
         def parts_of(visit: int) -> list[Part]:
             block = visits[visit][0]
             if retired and block in moved:
-                return [retired.of_block(block, first, first)]
+                return [retired.of_block(block, first)]
             if file and block in on_disk and count:
-                return [file.of_block(block, layers, places)]
+                return [file.of_block(block, layers)]
             return []
 
         with (
@@ -175,14 +154,14 @@ class Banded:
             self._retiring([block for block, _ in visits]) as retire,
         ):
             for visit, (block, bands) in enumerate(visits):
-                memory, packed = self._kept.get(block, pipeline.take(visit)), block in on_disk
+                memory = self._kept.get(block, pipeline.take(visit))
                 pitch, start = on_disk.get(block, self._pitches[block]), self._blocks[block].start
                 if block in moved:
                     view = np.ndarray(self._shape_of(block, count), self.dtype, memory)
                 else:
-                    view = self._view(block, count if packed else self.shape[0], memory, pitch)
+                    view = self._view(block, count, memory, pitch)
                 for band in bands:
-                    yield view[:, shifted(self.cuts[band], -start)], packed
+                    yield view[:, shifted(self.cuts[band], -start)]
                 pipeline.give(visit, parts_of(visit) if write else [])
                 retire(block)
 
@@ -235,7 +214,7 @@ class Banded:
         shapes = {i: self._shape_of(i, count) for i in order if i in self._kept and i in to_keep}
         sizes = {i: whole_pages(math.prod(s) * self.dtype.itemsize) for i, s in shapes.items()}
         file, first = _File(self._open_file, sizes, 1) if sizes else None, np.arange(1)
-        parts = [[file.of_block(block, first, first)] for block in sizes] if file else []
+        parts = [[file.of_block(block, first)] for block in sizes] if file else []
         steps, size = iter(range(len(parts))), max(sizes.values(), default=0)
 
         def retire(block: int) -> None:
