@@ -36,7 +36,7 @@ the `release` that first held the entry and, if something has taken its place, `
 | [Reading a scan](decisions/reading/README.md) | 7 |
 | [Real instruments](decisions/instruments/README.md) | 9 |
 | [Checking the geometry](decisions/geometry/README.md) | 13 |
-| [The cache in users' solvers](decisions/own-solver/README.md) | 21 |
+| [The cache in users' solvers](decisions/own-solver/README.md) | 22 |
 | [The cache across nodes](decisions/cache-sharing/README.md) | 9 |
 | [Saving](decisions/saving/README.md) | 11 |
 | [Failures](decisions/failures/README.md) | 12 |

@@ -20,6 +20,7 @@
 | [split-operator-for-users](split-operator-for-users.md) | An adapter for MPI solvers that owns the exchange | 0.1.0 | stands |
 | [state-for-any-solver](state-for-any-solver.md) | A user's ranks form a mesh of their own and run the jobs' saves, as a job that is never queued | 0.6.0 | stands |
 | [stepping-aside](stepping-aside.md) | The first rule for when reuse pays | 0.1.0 | Replaced: Wholly, by [cheap-calls](cheap-calls.md) |
+| [the-gain-row-by-row](the-gain-row-by-row.md) | What a user's own solver gains against each target, and what limits the rows that miss | 0.6.0 | stands |
 | [the-last-look-at-the-clock](the-last-look-at-the-clock.md) | Check the deadline last, and undo a late hit | 0.1.0 | stands |
 | [the-load-replay](the-load-replay.md) | A workload that is hard to flatter | 0.1.0 | stands |
 | [what-the-cache-keeps-in-c](what-the-cache-keeps-in-c.md) | C only where a measurement asks for it | 0.1.0 | Replaced: Its limit of 800 lines was dropped |

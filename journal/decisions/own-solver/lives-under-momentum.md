@@ -14,7 +14,7 @@ release: 0.6.0
 
 `benchmarks/reuse/momentum.py` draws such solvers, most of them harsher than a user's. With the first rule's limits, 45 of 600 ended off course, by up to 89%.
 
-The hits did not make them unstable. A prox of a few warm-started steps lags, and a lag undoes the damping of 3/t that FISTA has left. All 45 ended with the *exact* solver's symptom: bends of over a quarter of a step, mostly over half, and of over 0.06% of the inputs' norm.
+The likely cause is the solver's own. A prox of a few warm-started steps lags, and a lag undoes the damping of 3/t that FISTA has left. All 45 ended ringing, with bends of over a quarter of a step, mostly over half, and of over 0.06% of the inputs' norm.
 That is a limit cycle, and an error shifts its phase. Noise of 1e-7 on the results, without a cache, moved those solves by up to 5%, and most by far less. So smaller errors would not cure it.
 
 | Idea | Why not |
@@ -50,4 +50,4 @@ There is a bound that needs no reaction. No gradient solver is stable under a st
 A false step can then still make a held result ring, but that raises the result's change, which ends its lives. The error for a false step is gone.
 The price is hits where the true step is far below 1 / gain, or a client has only weak chunks: an ISTA with a gain of 0.03 and a fine detail now has none.
 
-A solver that fails the test for momentum used to get no hits. It now gets momentum's, and the looser limits once its reaction shows that it has none. The ADMM on three ranks, two of which failed that test, went from 20% of hits to 54%.
+A solver that fails the test for momentum used to get no hits. It now gets momentum's, and the looser limits once its reaction shows that it has none. The ADMM on three ranks has one that fails that test.

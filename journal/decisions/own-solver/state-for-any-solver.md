@@ -33,6 +33,8 @@ The aim was 70% of the disk's rate. With both copies on one disk, twelve saves o
 Two packs side by side in place of one gave 57 to 80%, so that was left. An offloaded state reached 34 to 45%, counting only the two copies: it is also read twice.
 No link was measured.
 
+A test on etcd gives each node a machine identity and a folder of its own. A save outlived draining both of its holders and killing one of the next two, and `jobs list` and `jobs cancel` knew the job. That needed no change.
+
 ## Left open
 
 An offloaded array that is changed outside `bands` is right as long as the kernel keeps those pages. If it reclaims them, the next reading finds another checksum and raises. That costs a relaunch, never a wrong answer.
