@@ -1,5 +1,5 @@
 ---
-summary: What rows cost a team of 1,000, counted against blocks and cheaper rivals; only grouping by machine was built
+summary: Blocks in x would save a team of 1,000 about 25 ms of an iteration, so it keeps its rows and groups them by machine
 status: stands
 release: 0.6.0
 ---
@@ -27,10 +27,26 @@ A 256²×64 chip on eight nodes sent 3.4 bits for each value of a plane, and 7.7
 - **Deeper halos, swapped every other step,** are impossible: a ghost row's gradient needs its planes.
 - **Cutting TV otherwise than the transforms** sends the whole trial volume and its way back, which is as much as the two halos of two rows.
 - **Groups by machine were built,** since they took four lines. The hop between a node and its relay then needs no link. A node has 131 partners in place of 62, and about three times the messages.
-  It has not run on real machines.
+  [It has run](a-thousand-nodes.md) on real machines.
 
 Blocks alone would not meet the second aim. The fullest owner has 1.58 times the mean of planes, and 1.19 even if [two or four owners shared each](two-level-exchange.md).
-Nor the third: of the least 1.2 GiB, halos are 0.25, and about 0.8 is for working on whole planes. We reckon that blocks save a fifth of an iteration there.
+Nor the third: of the least 1.2 GiB, halos are 0.25, and about 0.8 is for working on whole planes.
+
+## Blocks, tried
+
+`python -m experiments.iteration.blocks` takes one node's step on each shape, with the solver's own transforms, TV and coded halos. A block is a narrow volume with two ghost columns on each side,
+which are copied after the gradient step. Such blocks gave the whole volume's bits. Times are ms of one Zen 5 core, in two runs beside other programs.
+
+| A node's shape | It is the fullest of | Transforms | Halos and their rows' TV | The rest of TV | In all | MB of halos |
+|---|---|---|---|---|---|---|
+| **2 rows of 2048** | 1,024 | 16, 19 | 29, 42 | 14, 17 | 59, 78 | 3.7 |
+| **3 of 2048** | 1,000 | 23, 27 | 27, 36 | 19, 23 | 68, 86 | 3.8 |
+| 8 of 512 | 1,024 | 13, 14 | 12, 15 | 13, 14 | 39, 44 | 2.0 |
+| 9 of 512 | 1,000 | 14, 15 | 12, 15 | 15, 15 | 41, 45 | 2.1 |
+| 16 of 256 | 1,024 | 13, 15 | 13, 15 | 14, 14 | 40, 44 | 2.4 |
+
+The ghost columns travel whole, so eight blocks send more than four. Blocks save 20 to 41 ms, before an owner has put a plane's pieces in order. **We had reckoned a fifth of an iteration, which was wrong:**
+most of one goes on planes and links, which blocks don't change. So they were not built into the solver.
 
 ## What blocks would take
 
