@@ -5,7 +5,7 @@
 | [a-registry-for-a-thousand](a-registry-for-a-thousand.md) | A large roster passes from agent to agent, and workers far back in line seldom read the registry | 0.4.0 | stands |
 | [a-thousand-nodes](a-thousand-nodes.md) | The 2048³ job on 1,024 nodes of 128 machines, against 256, and with a machine lost | 0.6.0 | stands |
 | [admitting-jobs](admitting-jobs.md) | Jobs queue for memory and disk | 0.1.0 | stands |
-| [blocks-for-a-thousand](blocks-for-a-thousand.md) | What rows cost a team of 1,000, counted against blocks and cheaper rivals; only grouping by machine was built | 0.6.0 | stands |
+| [blocks-for-a-thousand](blocks-for-a-thousand.md) | Blocks in x would save a team of 1,000 about 25 ms of an iteration, so it keeps its rows and groups them by machine | 0.6.0 | stands |
 | [encrypted-records](encrypted-records.md) | Between machines the whole stream travels as AES-GCM records, cached results too | 0.4.0 | stands |
 | [forking-nodes-from-one-launcher](forking-nodes-from-one-launcher.md) | Import once, then fork every node | 0.1.0 | stands |
 | [limits-and-names](limits-and-names.md) | Heed `ulimit`, and take names that are not UTF-8 | 0.2.0 | stands |
