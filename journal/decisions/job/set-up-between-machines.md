@@ -74,3 +74,10 @@ That is up to nine tenths of the limit on drift, spent before any reuse.
 
 Having the nodes measure the flats and the survey would save the command's 5 s for a recipe, but little
 for a file, whose flats the command screens anyway. The job's id depends on the survey. It was not built.
+
+## The misfit's sums on a thousand nodes
+
+On 1,024 nodes the slab's misfit took 9.6 s, or more than five iterations. One machine's counters showed its cores idle for the last 5 s, after a burst on its link.
+Each node had only one plane's 7 kB to add, but the sums went up and down the tree as 4.6 MB, nearly all zeros. The leader now gathers only what each node has, and so it does with the views' lines in the set-up. That has not been timed on so many nodes.
+
+A misfit without the exchange of planes was not built. Each node would have to project its own rows of every plane, which needs a transform for thin strips, and the exchange is already hidden wherever a command takes the rows.

@@ -10,6 +10,8 @@ from nearhit.cache.local.codes import WHOLE, Codes, code_bytes, slots_of
 from nearhit.lamino.operators.planes import Planes, piece_width
 from nearhit.lamino.solver.misfit import Probe
 from nearhit.lamino.solver.view_lines import ViewLines
+from nearhit.team.base import Team
+from nearhit.team.mesh import Mesh
 
 _BITS, _STRONG = (16, 8), 8
 """Planes travel rounded: the first eighth, which has most of the volume, less so."""
@@ -21,24 +23,34 @@ def project_columns(
     backend: HostBackend, probe: Probe, lines: ViewLines, volume: np.ndarray
 ) -> tuple[np.ndarray, np.ndarray]:
     """Collective. The `[plane, view, column]` of the volume's spectra that the probe looks at,
-    as its `with_slopes` gives them, and the values of the `lines`."""
+    as its `with_slopes` gives them, and the values of the `lines`. Only the leader gets them."""
     projector = backend.projector(Planes(probe.geometry))
-    views, _, count = probe.shape
-    columns = np.zeros((backend.geometry.planes, views, 2 * count), np.complex64)
-    project_all = backend.projector(backend.planes.operator)
-    samples: dict[int, np.ndarray] = {}
+    project_all, (views, _, count) = backend.projector(backend.planes.operator), probe.shape
+    columns, samples = dict[int, np.ndarray](), dict[int, np.ndarray]()
 
     def project(plane: int, coded: Codes) -> None:
         columns[plane] = probe.with_slopes(projector(plane, coded))
         if plane in lines.planes:
             samples[plane] = lines.sample(project_all(plane, coded))
 
-    each_plane_of(backend, volume, np.arange(len(columns)), project)
+    each_plane_of(backend, volume, np.arange(backend.geometry.planes), project)
     values = np.zeros(lines.shape, np.complex64)
-    for plane in sorted(samples):
-        lines.add(values, plane, samples[plane])
-    columns, values = (backend.team.allreduce(each.view(np.float32)) for each in (columns, values))
-    return columns.view(np.complex64), values.view(np.complex64)
+    found = at_leader(backend.team, samples, lines.shape[1:])
+    for plane, sample in zip(lines.planes, found, strict=False):
+        lines.add(values, plane, sample)
+    return at_leader(backend.team, columns, (views, 2 * count)), values
+
+
+def at_leader(team: Team, mine: dict[int, np.ndarray], shape: tuple[int, ...]) -> np.ndarray:
+    """Collective. All nodes' complex arrays in the order of their numbers, and elsewhere none.
+
+    In a sum, every node of a large team would send and get megabytes of zeros.
+    """
+    assert isinstance(team, Mesh)
+    own = {int(number): np.asarray(each, np.complex64).tobytes() for number, each in mine.items()}
+    found = {k: v for each in team.gather(own, dict[int, bytes]) for k, v in each.items()}
+    joined = b"".join(found[number] for number in sorted(found))
+    return np.frombuffer(joined, np.complex64).reshape(len(found), *shape)
 
 
 def each_plane_of(

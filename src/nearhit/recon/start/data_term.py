@@ -7,6 +7,7 @@ import numpy as np
 
 from nearhit.backends.host.backend import HostBackend
 from nearhit.backends.host.data_term import DataTerm
+from nearhit.backends.host.measuring import at_leader
 from nearhit.backends.host.refill import Distrust
 from nearhit.backends.host.zooming import FineTerm, Shadows
 from nearhit.checks.geometry.roll import corners_to_fill
@@ -170,7 +171,8 @@ def compute_data_term(
             samples, lines = data_term.transform(views, stripe_filter(job), beam)
             refills = fine.backproject() if fine else []  # its weights come from the frames
         samples = team.allreduce(samples)
-        lines = team.allreduce(lines.view(np.float32)).view(np.complex64)
+        own = {view: lines[:, view] for view in range(len(g.angles))[backend.local.angles]}
+        lines = at_leader(team, own, lines.shape[::2]).swapaxes(0, 1).copy()
         if job.spec.identity.files:
             content = team.allreduce(added(projections.content))
             if team.rank == 0:
