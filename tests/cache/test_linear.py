@@ -377,3 +377,9 @@ def test_a_fista_that_announces_its_length_hits_and_stays_on_course():
         x = solve(cache.linear(normal, **DECLARED | {"momentum": True}).many, momentum=True)
         assert share_of_hits(cache) > 0.3
     assert drift(x, solve(exactly, momentum=True)) < 0.002
+
+
+def test_a_fista_under_a_tolerance_of_zero_gets_no_warning_about_hits(caplog):
+    with connect(tolerance=0) as cache:
+        solve(cache.linear(normal, **DECLARED | {"momentum": True}).many, momentum=True)
+    assert not caplog.messages

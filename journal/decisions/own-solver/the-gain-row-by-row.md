@@ -28,6 +28,7 @@ A deeper overdraft alone was worse where it still fell short, since the debt too
 The code before these changes ran at 0.79 too. The likely cause is that a call's wait for a core counts as work that a hit would save. That is open.
 
 Six clients that burst on one shard got 89.6% of real answers within 5 ms on these three cores, and none was wrong. Among 100 nodes, 99.9% of another's results were found.
+Over 2.4 million inserts memory stayed flat, but the longest put took 46 ms of CPU, where an earlier run on a quiet machine had 8 ms. The cause was not looked for.
 
 ## What was not deleted
 

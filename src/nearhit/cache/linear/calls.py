@@ -124,7 +124,7 @@ class Calls:
     def stats(self) -> dict[str, Any]:
         counts = self._entries.counts
         report, lives = counts.as_dict() | self._places.report(counts), self._lives
-        if lives.momentum and not counts.lookups:
+        if lives.momentum and self._may_hit and not counts.lookups:
             report["stepped_aside"] = lives.settling.hindrance(self._now - 1)
         return report
 
