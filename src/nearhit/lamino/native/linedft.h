@@ -47,35 +47,40 @@ INLINE void move_frequencies(const LineDft d, float *const lines[LANES], const M
     }
 }
 
-static void transform_lines(const LineDft *d, float *const samples[LANES], float *const spectra[LANES], Mode mode) {
-    mode == FORWARD ? move_samples(*d, samples, FORWARD) : move_frequencies(*d, spectra, INVERSE);
+/* Between the panel's samples and its frequencies, which lack their factors `after`. */
+static void transform_panel(const LineDft *d, Mode mode) {
     for (idx x = 0; x < d->n && d->gains && mode == FORWARD; x++) d->panel[x] = times(d->panel[x], d->before + 2 * x);
     memset(d->panel + d->n, 0, (d->fft.length + LANES - d->n) * sizeof(cvec));
-    transform(&d->fft, (Task){d->gains ? FILTER_COMPLEX : mode, &(Upcoming){0}, d->gains}, d->panel, PLAIN);
+    const float *gains = d->gains ? d->gains + 2 * mode * d->fft.length : NULL;
+    transform(&d->fft, (Task){gains ? FILTER_COMPLEX : mode, &(Upcoming){0}, gains}, d->panel, PLAIN);
     for (idx x = 0; x < d->n && d->gains && mode == INVERSE; x++)
         d->panel[x] = times_conjugate(d->panel[x], d->before + 2 * x);
-    mode == FORWARD ? move_frequencies(*d, spectra, FORWARD) : move_samples(*d, samples, INVERSE);
 }
 
-/* Reads (radices, twiddles, before, after, positions, gains), work, samples, spectra and is_adjoint. */
-static PyObject *py_line_dft(PyObject *self, PyObject *args) {
-    PyObject *radices, *twiddles, *before, *after, *positions, *gains, *work, *samples, *spectra;
-    int is_adjoint;
-    if (!PyArg_ParseTuple(args, "(OOOOOO)OOOp", &radices, &twiddles, &before, &after, &positions, &gains,
-                          &work, &samples, &spectra, &is_adjoint))
-        return NULL;
-    Arrays a = {0};
-    LineDft d = {take_fft(&a, radices, twiddles)};
-    Py_buffer *from = TAKE(&a, samples, is_adjoint ? WRITE : READ, "f", 2, ANY, ANY, 2, ANY);
-    const idx views = from->shape[1], count = from->shape[0] * views;
-    d.n = from->shape[3];
-    Py_buffer *to = TAKE(&a, spectra, is_adjoint ? READ : WRITE, "Zf", 1, from->shape[0], views, d.n);
-    Py_buffer *filter = TAKE(&a, gains, READ, "Zf", 1, ANY);
-    d.before = TAKE(&a, before, READ, "Zf", 1, d.n)->buf, d.after = TAKE(&a, after, READ, "Zf", 1, d.n)->buf;
-    d.positions = take_indices(&a, positions, d.n, d.fft.length)->buf;
+/* Reads (radices, twiddles, before, after, positions, gains for each direction) and the work array. */
+static LineDft take_line_dft(Arrays *a, PyObject *tables, PyObject *work) {
+    PyObject *radices, *twiddles, *before, *after, *positions, *gains;
+    a->failed = !PyArg_ParseTuple(tables, "OOOOOO", &radices, &twiddles, &before, &after, &positions, &gains);
+    if (a->failed) return (LineDft){0};
+    LineDft d = {take_fft(a, radices, twiddles)};
+    Py_buffer *filter = TAKE(a, gains, READ, "Zf", 1, ANY), *factors = TAKE(a, after, READ, "Zf", 1, ANY);
+    d.n = factors->shape[0], d.after = factors->buf, d.before = TAKE(a, before, READ, "Zf", 1, d.n)->buf;
+    d.positions = take_indices(a, positions, d.n, d.fft.length)->buf;
     d.gains = filter->len ? filter->buf : NULL;
-    require(&a, d.n <= d.fft.length && (d.gains ? filter->shape[0] : d.n) == d.fft.length, "tables");
-    d.panel = take_work(&a, work, 2 * LANES * (d.fft.length + LANES));
+    require(a, d.n <= d.fft.length && (d.gains ? filter->shape[0] / 2 : d.n) == d.fft.length, "tables");
+    d.panel = take_work(a, work, 2 * LANES * (d.fft.length + LANES));
+    return d;
+}
+
+static PyObject *py_line_dft(PyObject *self, PyObject *args) {
+    PyObject *tables, *work, *samples, *spectra;
+    int is_adjoint;
+    if (!PyArg_ParseTuple(args, "O!OOOp", &PyTuple_Type, &tables, &work, &samples, &spectra, &is_adjoint)) return NULL;
+    Arrays a = {0};
+    const LineDft d = take_line_dft(&a, tables, work);
+    Py_buffer *from = TAKE(&a, samples, is_adjoint ? WRITE : READ, "f", 2, ANY, ANY, 2, d.n);
+    const idx views = from->shape[1], count = from->shape[0] * views;
+    Py_buffer *to = TAKE(&a, spectra, is_adjoint ? READ : WRITE, "Zf", 1, from->shape[0], views, d.n);
     if (a.failed) return finish(&a);
     PyThreadState *thread = PyEval_SaveThread();
     for (idx first = 0; first < count; first += LANES) {
@@ -84,7 +89,39 @@ static PyObject *py_line_dft(PyObject *self, PyObject *args) {
             const idx line = MIN(first + i, count - 1); /* spare lanes repeat the last */
             lines[0][i] = at(from, line / views, line % views), lines[1][i] = at(to, line / views, line % views);
         }
-        transform_lines(&d, lines[0], lines[1], is_adjoint ? INVERSE : FORWARD);
+        is_adjoint ? move_frequencies(d, lines[1], INVERSE) : move_samples(d, lines[0], FORWARD);
+        transform_panel(&d, is_adjoint ? INVERSE : FORWARD);
+        is_adjoint ? move_samples(d, lines[0], INVERSE) : move_frequencies(d, lines[1], FORWARD);
+    }
+    PyEval_RestoreThread(thread);
+    return finish(&a);
+}
+
+/* From spectra to spectra, with `weights` on the samples, on their frequencies and on the samples again. */
+static PyObject *py_weigh_lines(PyObject *self, PyObject *args) {
+    PyObject *tables, *work, *weights, *spectra, *out;
+    if (!PyArg_ParseTuple(args, "O!OOOO", &PyTuple_Type, &tables, &work, &weights, &spectra, &out)) return NULL;
+    Arrays a = {0};
+    const LineDft d = take_line_dft(&a, tables, work);
+    const float *factors = TAKE(&a, weights, READ, "f", 2, 3, d.n)->buf;
+    Py_buffer *from = TAKE(&a, spectra, READ, "Zf", 1, ANY, d.n), *to = TAKE(&a, out, WRITE, "Zf", 1, from->shape[0], d.n);
+    if (a.failed) return finish(&a);
+    PyThreadState *thread = PyEval_SaveThread();
+    for (idx first = 0; first < from->shape[0]; first += LANES) {
+        float *lines[2][LANES];
+        for (int i = 0; i < LANES; i++) {
+            const idx line = MIN(first + i, from->shape[0] - 1);
+            lines[0][i] = at(from, line, 0), lines[1][i] = at(to, line, 0);
+        }
+        move_frequencies(d, lines[0], INVERSE);
+        for (int step = 0; step < 4; step++) {
+            transform_panel(&d, step % 2 ? FORWARD : INVERSE);
+            for (idx x = 0; x < d.n && step < 3; x++) {
+                cvec *value = d.panel + (step % 2 ? d.positions[x] : x);
+                *value = scaled(*value, factors[step * d.n + x]);
+            }
+        }
+        move_frequencies(d, lines[1], FORWARD);
     }
     PyEval_RestoreThread(thread);
     return finish(&a);

@@ -26,4 +26,5 @@ static PyObject *py_most_lanes(PyObject *self, PyObject *args) {
     MODULE(name, METHOD(lanes), METHOD(most_lanes), METHOD(convolve), METHOD(add_to_kernel), \
            METHOD(to_lines), METHOD(from_lines), METHOD(dft_forward), METHOD(dft_adjoint),   \
            METHOD(tv_sizes), METHOD(tv_trial), METHOD(tv_dual), METHOD(tv_step),             \
-           METHOD(line_dft), METHOD(filter_rows), METHOD(half_port), METHOD(tv_seam))
+           METHOD(line_dft), METHOD(filter_rows), METHOD(half_port), METHOD(tv_seam), \
+           METHOD(weigh_lines))

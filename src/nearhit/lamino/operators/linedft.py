@@ -28,12 +28,19 @@ class LineDft:
             gains[fft.order] = np.fft.fft(response, norm="forward")
         after = (before * factors).astype("F")
         tables = fft.radices, fft.twiddles, before.astype("F"), after, positions
-        self._forward, self._adjoint = (*tables, gains), (*tables, gains.conj())
+        self._tables = *tables, np.r_[gains, gains.conj()]
         lanes = self._native.lanes()
         self._work = (2 * lanes * (fft.length + lanes),)
 
     def forward(self, lines: np.ndarray, out: np.ndarray) -> None:
-        self._native.line_dft(self._forward, scratch("work", self._work), lines, out, False)
+        self._native.line_dft(self._tables, scratch("work", self._work), lines, out, False)
 
     def adjoint(self, spectra: np.ndarray, out: np.ndarray) -> None:
-        self._native.line_dft(self._adjoint, scratch("work", self._work), out, spectra, True)
+        self._native.line_dft(self._tables, scratch("work", self._work), out, spectra, True)
+
+    def weigh(self, spectra: np.ndarray, weights: np.ndarray, out: np.ndarray) -> None:
+        """`forward(c * adjoint(b * forward(a * adjoint(spectra))))`, for `weights` `[a, b, c]`.
+
+        The `factors` must have a magnitude of 1. Both arrays are `[r, n]`, and may be the same.
+        """
+        self._native.weigh_lines(self._tables, scratch("work", self._work), weights, spectra, out)

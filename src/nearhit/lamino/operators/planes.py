@@ -27,6 +27,7 @@ opposite, weighting the data alone joins each pair into one whole view, and the 
 """
 
 import math
+from collections.abc import Callable
 from concurrent.futures import Executor
 from typing import Any
 
@@ -36,6 +37,7 @@ from nearhit.lamino.geometry import Geometry
 from nearhit.lamino.native import builds
 from nearhit.lamino.native.fft import Fft
 from nearhit.lamino.operators.gridding import Gridding, plane_tables, plane_work
+from nearhit.lamino.operators.linedft import LineDft
 from nearhit.lamino.operators.lipschitz import lipschitz
 from nearhit.lamino.operators.spectra import (
     blur_gains,
@@ -183,8 +185,9 @@ class Planes:
         if self.convolves:
             self.convolve(kernel, plane[::-1], pool, is_change)
         else:
-            p = int(kernel.flat[0])
-            self.backproject(p, self.project(p, plane), plane)
+            p, shape = int(kernel.flat[0]), (len(self.angles), self.geometry.padded_width)
+            lines = self.project(p, plane, scratch("weighed", shape, np.complex64))
+            self.backproject(p, lines, plane)
 
     def convolve(
         self,
@@ -210,7 +213,9 @@ class Planes:
         """
         weights = self.weights
         if self.geometry.offset_scan:
-            spectrum, weights = self._weigh_by_column(spectrum), self.unweighted
+            weighed = scratch("weighed", spectrum.shape, np.complex64)
+            self._weigh_by_column(spectrum, weighed)
+            spectrum, weights = weighed, self.unweighted
         weights = self._blurred(p, weights)
         self._gridding.from_lines(self.angles, self.offsets[p], spectrum, weights, out[::-1])
 
@@ -233,20 +238,15 @@ class Planes:
         return weights if self.gains[p] == 1 else weights * self.gains[p]
 
     def _work(self) -> np.ndarray:
-        release("grid", "quadrant")  # set-up is over
+        release("grid", "quadrant", "weighed")  # set-up is over
         return plane_work(self.geometry.n, self._fft)
 
-    def _weigh_by_column(self, spectrum: np.ndarray) -> np.ndarray:
-        from scipy import fft  # slow to import, but several times as fast as NumPy's on many rows
-
-        first, *others = self.column_factors
-        lines = spectrum * first
-        for by_column, factors in zip(others[::2], others[1::2], strict=True):
-            lines = fft.ifft(lines, overwrite_x=True)
-            lines *= by_column
-            lines = fft.fft(lines, overwrite_x=True)
-            lines *= factors
-        return lines
+    @cached_property
+    def _weigh_by_column(self) -> Callable[[np.ndarray, np.ndarray], None]:
+        """Applies the `column_factors` to a spectrum, and writes the result to another."""
+        _, before, ramp, after, phases = self.column_factors
+        dft, weights = LineDft(phases), np.array([before / len(ramp), ramp, after / len(ramp)])
+        return lambda spectrum, out: dft.weigh(spectrum, weights, out)
 
     @cached_property
     def _untilted_kernel(self) -> np.ndarray:
