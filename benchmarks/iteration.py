@@ -74,7 +74,7 @@ def time_incremental(geometry: Geometry, repeats: int) -> None:
 
     def iterate(done: int, from_zero: bool = False) -> None:
         solve.step(_AFTER_REFRESHES + done, 1.0, from_zero)
-        solve.judge(solve.measure(), _AFTER_REFRESHES + done + 1, 0)
+        solve.judge(solve.measure(), _AFTER_REFRESHES + done + 1, 80)
 
     with closing(backend):
         iterate(-1, from_zero=True)

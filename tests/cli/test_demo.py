@@ -9,7 +9,6 @@ import pytest
 from matplotlib.image import imread
 
 from nearhit.cli.demo import size_for
-from nearhit.cluster.resources import size_text
 from nearhit.lamino.simulation.scan import Simulation, Simulator
 from tests.recon.jobs import command, distance, read
 
@@ -21,7 +20,7 @@ ROWS = {
 
 
 def test_the_demo_prints_the_figures_of_its_own_volumes(tmp_path):
-    line = command("demo", "--size", 192, "--nodes", 2)
+    line = command("demo", "--size", 320, "--nodes", 2)
     text = subprocess.check_output(line, cwd=tmp_path, text=True, timeout=240)
     folder = tmp_path / "nearhit-demo"
     volumes = {name: read(folder / f"demo-{name}.h5") for name in ROWS}
@@ -30,7 +29,7 @@ def test_the_demo_prints_the_figures_of_its_own_volumes(tmp_path):
     def printed(pattern):
         return float(re.search(pattern.replace("#", r"([\d.]+)"), text)[1])
 
-    truth = Simulator(Simulation(size=192, slices=12, tilt=30, angles=96)).truth()
+    truth = Simulator(Simulation(size=320, slices=40, tilt=30, angles=160)).truth()
     errors = {name: distance(volume, truth) for name, volume in volumes.items()}
     for name, label in ROWS.items():
         assert printed(f"{label} +{reports[name]['seconds']:.1f} +#%") == pytest.approx(
@@ -45,9 +44,9 @@ def test_the_demo_prints_the_figures_of_its_own_volumes(tmp_path):
     drift = distance(volumes["cached"], volumes["exact"])
     assert drift < 0.01
     assert printed("Drift +#%") == pytest.approx(100 * drift, abs=0.01)
-    hits = cached["hits_local"]
-    assert hits > 0.06 * (cached["lookups"] + cached["bypassed"])
-    assert re.search(rf"Hits +\d+%: {hits:,} of .* {size_text(hits * 8 * 192**2)} in all", text)
+    near, planes = cached["near_misses"], cached["lookups"] + cached["bypassed"]
+    assert near > 0.8 * planes
+    assert re.search(rf"Reuse +{near:,} of {planes:,} planes", text)
 
     assert np.std(imread(folder / "demo.png")) > 0.1
     assert not [path for path in folder.iterdir() if path.is_dir()]

@@ -92,9 +92,9 @@ def _with_spots_of_projections(scan: Scan, for_a_job: bool) -> Scan:
     pixels = math.prod(scan.projections.frame_shape)
     count = min(max(for_a_job * _PIXELS_IN_A_JOB // pixels, _FEWEST_VIEWS), _MOST_VIEWS)
     search, places = _Search(scan), spread_over(len(scan.angles) - 2, count)
-    if not (search.can_tell and any(in_threads(search.may_outshine, places))):
+    if not (search.can_tell and any(in_threads(search.may_outshine, places, pixels))):
         return scan
-    seen = _Seen(*map(np.concatenate, zip(*in_threads(search.at, places), strict=True)))
+    seen = _Seen(*map(np.concatenate, zip(*in_threads(search.at, places, pixels), strict=True)))
     floor = next((floor for floor in _FLOORS if _are_strays(seen, floor, len(places))), None)
     if floor is None:
         return scan

@@ -18,7 +18,7 @@ See `journal/decisions/job/demo.md`.
 _RUNS: dict[str, dict[str, Any]] = {
     "fbp": {"reconstruction_type": "fbp"},  # first, so that both solves find the files in memory
     "exact": {"no_cache": True},
-    "cached": {"cache": "on"},  # the default would solve so small a scan exactly
+    "cached": {},
 }
 
 
@@ -38,7 +38,7 @@ def demo(
 
     cores, memory = machine_cores(), machine_memory()
     width = size_for(cores, memory) if size is None else size
-    slices = max(2 * (width // 32), 8)  # laminography is for flat samples
+    slices = max(2 * (width // 16), 8)  # laminography is for flat samples
     simulator = Simulator(Simulation(size=width, slices=slices, tilt=_TILT, angles=width // 2))
     scan, picture = folder / "demo-scan.h5", folder / "demo.png"
     volumes = {name: folder / f"demo-{name}.h5" for name in _RUNS}
@@ -133,16 +133,15 @@ def _compare(simulator: "Simulator", runs: dict[str, "RunReport"], picture: Path
     for name, label in zip(_RUNS, labels, strict=True):
         print(f"{label:28}  {seconds[name]:7.1f}  {errors[name]:14.1%}")
     print(f"\nSpeed    {speed} with the cache, from the scan's file to the volume's")
-    print(f"Hits     {_hits(runs['cached'])}")
+    print(f"Reuse    {_reuse(runs['cached'])}")
     print(f"Drift    {drift:.2%}, the relative distance between the two iterative volumes")
     print(f"Picture  {picture}")
 
 
-def _hits(run: "RunReport") -> str:
-    from nearhit.cluster.resources import size_text
-
-    hits, plane_bytes = run.hits_local + run.hits_remote, 8 * int(str(run.parameters["grid"])) ** 2
+def _reuse(run: "RunReport") -> str:
+    if not run.cache:
+        return "none: it would not pay on so small a scan, so both solves were exact"
     return (
-        f"{run.hit_rate:.0%}: {hits:,} of {run.lookups + run.bypassed:,} planes were reused, "
-        f"{size_text(hits * plane_bytes)} in all"
+        f"{run.near_misses:,} of {run.lookups + run.bypassed:,} planes kept their last result, "
+        "and convolved only the change"
     )

@@ -19,6 +19,7 @@ BATCH_BYTES = 4 << 20
 MOST_FRAMES = 1_000_000
 MOST_PIXELS = 1 << 28
 _MOST_THREADS = 16
+_PIXELS_PER_THREAD = 1 << 15
 _SPARSE = 24  # rows from one that is wanted to the next
 
 T = TypeVar("T")
@@ -167,9 +168,13 @@ def thread_count() -> int:
     return min(_MOST_THREADS, len(os.sched_getaffinity(0)))
 
 
-def in_threads(work: Callable[..., T], items: list) -> list[T]:
-    """`parallel_map` on this process's cores."""
-    return parallel_map(work, items, thread_count())
+def in_threads(work: Callable[..., T], items: list, pixels: int | None = None) -> list[T]:
+    """`parallel_map` on this process's cores.
+
+    Work of many NumPy calls on so few `pixels` gets fewer, or they would queue for the interpreter.
+    """
+    most = thread_count() if pixels is None else min(thread_count(), pixels // _PIXELS_PER_THREAD)
+    return parallel_map(work, items, most)
 
 
 def read_at(descriptor: int, out: np.ndarray, offset: int, name: str) -> None:

@@ -124,7 +124,8 @@ class Search:
             with np.errstate(all="ignore"):
                 return jumps.hints(*strip)
 
-        return sorted(chain(*in_threads(hints, list(strips))), key=lambda hint: -hint.score)
+        found = in_threads(hints, list(strips), self._died.size)
+        return sorted(chain(*found), key=lambda hint: -hint.score)
 
     def _stands_alone(self, box: Box, sound: int, faulty: int) -> bool:
         turn = self._turns[min(sound, faulty)]

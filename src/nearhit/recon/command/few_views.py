@@ -80,5 +80,5 @@ def few_views(scan: Scan, preparer: Preparer) -> np.ndarray:
     def read(index: int) -> None:
         sample[chosen.index(index)] = preparer.view(scan, index)
 
-    in_threads(read, chosen)
+    in_threads(read, chosen, max(preparer.raw_pixels, sample[0].size))
     return sample
