@@ -1,13 +1,15 @@
 """Jobs on one machine, from command to volume, with whichever nearhit this Python has.
 
-    python benchmarks/one_machine.py FOLDER 256:64:8 1024:256:8:exact 768:192:2:430M
+    python benchmarks/one_machine.py FOLDER 1024:256:8:exact 1024:256:8 768:192:2:430M
 
-Each job is SIZE:SLICES:NODES, then `exact` for `--no-cache` and a size for `--memory`. The scans
-are simulated once, and kept in FOLDER with their exact volumes, against which every volume is
-checked. The script needs nothing else from this repository, so it can time an older version too.
+Each job is SIZE:SLICES:NODES, and then any of `exact` for `--no-cache`, a size for `--memory`, a
+tilt such as `30deg`, and `1500views`. The scans are simulated once, and kept in FOLDER with their
+first exact volumes, against which later ones are checked. The script needs nothing else from this
+repository, so it can time an older version too.
 """
 
 import json
+import re
 import subprocess
 import sys
 import time
@@ -16,7 +18,7 @@ from pathlib import Path
 import h5py
 import numpy as np
 
-SEED, PHANTOM = 52, "chip"
+SEED = 4417
 
 
 def nearhit(*words):
@@ -25,11 +27,16 @@ def nearhit(*words):
     )
 
 
-def recon(scan, slices, nodes, out, *more):
+def recon(scan, out, *options):
     report, began = out.with_suffix(".json"), time.perf_counter()
-    geometry = "--lamino-angle", 20, "--slices", slices
-    nearhit("recon", scan, *geometry, "--nodes", nodes, "--out", out, "--report", report, *more)
-    return time.perf_counter() - began, json.loads(report.read_text())
+    nearhit("recon", scan, "--out", out, "--report", report, *options)
+    seconds, run = time.perf_counter() - began, json.loads(report.read_text())
+    report.unlink()
+    return seconds, run
+
+
+def number(job, unit, default):
+    return found[1] if (found := re.search(rf":([\d.]+){unit}", job)) else default
 
 
 def drift(path, exact):
@@ -42,33 +49,25 @@ def drift(path, exact):
 def main(folder, *jobs):
     for job in jobs:
         size, slices, nodes, *how = job.split(":")
-        scan, exact, out = (Path(folder) / f"{name}{size}.h5" for name in ("scan", "exact", "out"))
+        tilt, views = number(job, "deg", 20), number(job, "views", size)
+        name, geometry = (
+            f"{size}-{slices}-{tilt}-{views}",
+            ("--lamino-angle", tilt, "--slices", slices),
+        )
+        scan, exact, out = (Path(folder) / f"{kind}{name}.h5" for kind in ("scan", "exact", "out"))
         if not scan.exists():
-            nearhit(
-                "simulate",
-                scan,
-                "--size",
-                size,
-                "--slices",
-                slices,
-                "--seed",
-                SEED,
-                "--phantom",
-                PHANTOM,
-            )
-            recon(scan, slices, 8, exact, "--no-cache")
-        more = [
-            w for each in how for w in (["--no-cache"] if each == "exact" else ["--memory", each])
-        ]
-        seconds, run = recon(scan, slices, nodes, out, *more)
+            nearhit("simulate", scan, "--size", size, "--angles", views, "--seed", SEED, *geometry)
+        more = ["--no-cache"] * ("exact" in how)
+        more += [word for each in how if each[-1] in "KMG" for word in ("--memory", each)]
+        seconds, run = recon(scan, out, *geometry, "--nodes", nodes, *more)
         hits = run["hits_local"] / max(run["lookups"] + run["bypassed"], 1)
         print(
             f"{job} {seconds:.2f} s, iterations {sum(run['iteration_seconds']):.2f},",
-            f"hits {hits:.0%}, drift {drift(out, exact):.2%}",
+            f"hits {hits:.0%}" + (f", drift {drift(out, exact):.4%}" if exact.exists() else ""),
         )
         if len(jobs) < 6:
             print("  ", *(f"{name} {t:.1f}" for name, t in run["phases"].items() if t >= 0.05))
-        out.unlink()
+        out.rename(exact) if "exact" in how and not exact.exists() else out.unlink()
 
 
 if __name__ == "__main__":

@@ -44,6 +44,12 @@ INLINE void request_some(Upcoming *u, idx *credit) {
     for (*credit -= u->count; *credit < 0; *credit += u->butterflies) prefetch(*u->next++, 32);
 }
 
+/* For other work that takes as long as so many. */
+INLINE void request_during(Upcoming *u, idx butterflies) {
+    u->credit -= (butterflies - 1) * u->count;
+    request_some(u, &u->credit);
+}
+
 INLINE void request_the_rest(Upcoming *u) {
     while (u->next != u->chunks + u->count) prefetch(*u->next++, 32);
 }

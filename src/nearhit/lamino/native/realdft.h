@@ -9,6 +9,7 @@
  * Planes in an array may be half floats from one plane on, as `half_ports.h` has them.
  */
 enum { PAIR = 2 * LANES, GROUP = 128, PAIR_GROUP = GROUP / PAIR };
+enum { LINE_TIME = PAIR_GROUP / 2 }; /* in butterflies: to move a group's part of one plane or slice */
 enum { FAR = 32 << 20 }; /* bytes: planes that span this much are streamed past the caches */
 
 typedef struct {
@@ -127,18 +128,21 @@ static Group next_group(Dft *z) {
 
 #define EACH_GROUP(z) for (Group g = next_group(z), next; next = next_group(z), g.y >= 0; g = next)
 
-NOT_INLINED void transform_panels(const Dft *z, idx width, Mode mode, Upcoming upcoming) {
-    const Task task = {z->gains ? FILTER_COMPLEX : mode, &upcoming, z->gains};
+/* Memory is requested all through a group's work, which is so many transforms and moves of lines. */
+INLINE void pace_group(Upcoming *u, const Dft *z, idx transforms, idx lines) {
+    pace(u, transforms * PAIR_GROUP * count_butterflies(&z->fft, z->gains ? FILTER_COMPLEX : FORWARD) + lines * LINE_TIME);
+}
+
+NOT_INLINED void transform_panels(const Dft *z, idx width, Mode mode, Upcoming *upcoming) {
+    const Task task = {z->gains ? FILTER_COMPLEX : mode, upcoming, z->gains};
     const Kind kind = z->gains || z->nz > half_length(&z->fft) ? PLAIN : HALF;
     const idx zeros = (kind == HALF ? half_length(&z->fft) : z->fft.length) - z->nz;
-    pace(&upcoming, PAIR_GROUP * count_butterflies(&z->fft, task.mode));
     for (cvec *panel = z->work; width > 0; width -= PAIR, panel += z->pitch) {
         if (mode == FORWARD) memset(panel + z->nz, 0, zeros * sizeof(cvec));
         _Pragma("GCC unroll 4") for (const int32_t *at = z->unused, *end = at + z->unused_count; at < end; at++)
             panel[*at].re = panel[*at].im = (vec){0};
         if (z->used_count) transform(&z->fft, task, panel, kind);
     }
-    request_the_rest(&upcoming);
 }
 
 /* Those of `ahead`, or of its `momentum`. */
@@ -193,24 +197,26 @@ INLINE void forward_group(const Dft *dft, idx y, idx first, Group next, const id
     Upcoming upcoming = {z.chunks};
     for (idx i = 0; i < MIN(z.used_count, z.count) && !z.streaming; i++)
         expect_group(&upcoming, &z, z.used[i], y, first);
+    if (next.y >= 0 && takes_momentum) expect_slices(&upcoming, &z, z.rows.x, next.y, next.first);
+    if (next.y >= 0) expect_slices(&upcoming, &z, z.rows.ahead, next.y, next.first);
+    pace_group(&upcoming, &z, 1 + takes_momentum, z.used_count);
     if (takes_momentum) {
         load_slices(z, y, first, width, 1);
-        transform_panels(dft, width, FORWARD, upcoming);
+        transform_panels(dft, width, FORWARD, &upcoming);
         for (idx i = 0; i < z.used_count; i++) store_plane(z, z.used[i], width, z.momentum + 2 * PIECE * i, NULL, 0);
-        upcoming = (Upcoming){z.chunks};
-        if (next.y >= 0) expect_slices(&upcoming, &z, z.rows.x, next.y, next.first);
     }
     load_slices(z, y, first, width, 0);
-    if (next.y >= 0) expect_slices(&upcoming, &z, z.rows.ahead, next.y, next.first);
-    transform_panels(dft, width, FORWARD, upcoming);
+    transform_panels(dft, width, FORWARD, &upcoming);
     _Alignas(64) float pieces[MOMENTUM + 2 * PIECE];
     for (idx i = 0; i < z.used_count; i++) {
+        request_during(&upcoming, LINE_TIME);
         float *lines = z.port ? NULL : group_at(&z, z.used[i], y, first);
         if (z.used[i] >= z.first_half) store_plane(z, z.used[i], width, pieces, lines, 1);
         else store_plane(z, z.used[i], width, pieces, lines, 0);
         if (takes_momentum) memcpy(pieces + MOMENTUM, z.momentum + 2 * PIECE * i, 2 * PIECE * sizeof(float));
         if (z.port) pass_group(&z, z.used[i], y, first, pieces);
     }
+    request_the_rest(&upcoming);
 }
 
 /* What becomes of the adjoint: less the data term, it goes through the port `sum`, and then `step`
@@ -256,9 +262,6 @@ INLINE void load_plane(const Dft z, idx plane, idx y, idx first, const idx width
 
 INLINE void adjoint_group(const Dft *dft, idx y, idx first, Group next, const idx width, const Descent d) {
     const Dft z = *dft;
-    for (idx i = 0; i < z.used_count; i++)
-        if (z.used[i] >= z.first_half) load_plane(z, z.used[i], y, first, width, 1);
-        else load_plane(z, z.used[i], y, first, width, 0);
     Upcoming upcoming = {z.chunks};
     expect_slices(&upcoming, &z, z.rows.ahead, y, first);
     for (idx k = 0; k < z.nz && d.data_term; k++) expect(&upcoming, (float *)at(d.data_term, y, k) + first, GROUP);
@@ -267,10 +270,17 @@ INLINE void adjoint_group(const Dft *dft, idx y, idx first, Group next, const id
         for (idx k = 0; k < z.nz; k++) expect_span(&upcoming, spans[i].first + k * spans[i].row, spans[i].bytes);
     for (idx i = 0; i < z.used_count && next.y >= 0; i++)
         expect_group(&upcoming, &z, z.used[i], next.y, next.first);
-    transform_panels(dft, width, INVERSE, upcoming);
+    pace_group(&upcoming, &z, 1, z.used_count + z.nz);
+    for (idx i = 0; i < z.used_count; i++) {
+        request_during(&upcoming, LINE_TIME);
+        if (z.used[i] >= z.first_half) load_plane(z, z.used[i], y, first, width, 1);
+        else load_plane(z, z.used[i], y, first, width, 0);
+    }
+    transform_panels(dft, width, INVERSE, &upcoming);
     _Alignas(64) float piece[PIECE];
     char *line = (char *)((float *)at(z.rows.ahead, y, 0) + first);
     for (idx k = 0; k < z.nz; k++, line += z.rows.ahead->strides[1]) {
+        request_during(&upcoming, LINE_TIME);
         const float *data = d.data_term ? (float *)at(d.data_term, y, k) + first : NULL;
         if (width < GROUP) memset(piece, 0, sizeof piece);
         if (z.gains) EACH_PANEL (z, width) panel[k] = times_conjugate(panel[k], z.before + 2 * k);
@@ -283,6 +293,7 @@ INLINE void adjoint_group(const Dft *dft, idx y, idx first, Group next, const id
             store_pair((float *)line, x, width, value);
         }
     }
+    request_the_rest(&upcoming);
 }
 
 static PyObject *py_dft_forward(PyObject *self, PyObject *args) {

@@ -95,11 +95,13 @@ INLINE vec old_divergence(const void *dual, const void *y_before, const void *z_
 }
 
 /* u = max(v + weight div p, floor) - momentum x, with u[n] repeating u[n - 1]. It is given the duals
- * of the lines before this one. */
-INLINE void trial_line(const State s, Line old, const void *y_before, const void *z_before, float *u, const int descends) {
+ * of the lines before this one. Each of a line's three loops requests some of an upcoming line: this one its `x`. */
+INLINE void trial_line(const State s, Line old, const void *y_before, const void *z_before, float *u,
+                       const float *upcoming, const int descends) {
     const idx n = s.lines.n;
     vec px_before = {0};
     EACH_VECTOR(
+        prefetch(upcoming + i, 1);
         vec divergence = old_divergence(old.dual, y_before, z_before, &px_before, n, i, count);
         vec value = at_least(load_v(&s, old, i, count, descends) + s.weight * divergence, s.floor);
         store(u + i, value - s.momentum * load_x(old, i, count));
@@ -107,9 +109,9 @@ INLINE void trial_line(const State s, Line old, const void *y_before, const void
     u[n] = u[n - 1];
 }
 
-NOT_INLINED void trial(const State *s, Line old, const void *y_before, const void *z_before, float *u) {
-    if (s->gradient) trial_line(*s, old, y_before, z_before, u, 1);
-    else trial_line(*s, old, y_before, z_before, u, 0);
+NOT_INLINED void trial(const State *s, Line old, const void *y_before, const void *z_before, float *u, const void *upcoming) {
+    if (s->gradient) trial_line(*s, old, y_before, z_before, u, upcoming, 1);
+    else trial_line(*s, old, y_before, z_before, u, upcoming, 0);
 }
 
 /* What `update` is given besides a line. `py` and `pz` hold those components of the lines before it,
@@ -125,7 +127,7 @@ typedef struct {
 /* The dual's step on one vector. Returns the new dual's divergence. */
 INLINE vec step_dual(const State *s, Line line, const Front *f, vec *px_before, idx i, const idx count) {
     const idx n = s->lines.n;
-    prefetch((float *)f->upcoming.dual + 3 * i / 2, 3 * LANES / 2);
+    prefetch((float *)f->upcoming.dual + 3 * i / 2, 3 * LANES / 2), prefetch((float *)f->upcoming.ahead + i, 1);
     vec here = load(f->u[0] + i), next[3] = {load(f->u[1] + i), load(f->u[2] + i), load(f->u[0] + i + 1)};
     vec p[3], negative = {0}; /* the squared length, so that `at_least` can keep it finite */
     UNROLLED for (int c = 0; c < 3; c++) {
@@ -148,7 +150,6 @@ INLINE void step_x(const State s, Line line, const Front f, double sums[2], cons
     float *const floats = halves ? NULL : f.step;
     vec change = {0}, size = {0};
     EACH_VECTOR(
-        prefetch((float *)f.upcoming.ahead + i, 1), prefetch((float *)f.upcoming.x + i, 1);
         if (descends) prefetch(f.upcoming.gradient + i, 1);
         vec divergence = load(f.fresh + i);
         vec value = at_least(load_v(&s, line, i, count, descends) + s.weight * divergence, s.floor);
@@ -192,12 +193,13 @@ INLINE int has_row_after(const Tile *t, idx y, Py_buffer *edges[EDGES]) {
 }
 
 /* One line of u, from the edges or else from the old state. */
-static void find_u(const Tile *t, idx y, idx z, Py_buffer *edges[EDGES], const void *zero, float *u) {
+static void find_u(const Tile *t, idx y, idx z, Py_buffer *edges[EDGES], const void *zero, float *u, const void *upcoming) {
     const Lines *l = &t->s.lines;
     Py_buffer *given = y == t->rows ? edges[NEXT_U] : y == t->rows - 1 ? edges[LAST_U] : NULL;
     if (!y && edges[FIRST_U]) given = edges[FIRST_U];
     if (given) copy_u(u, given, z, l->n);
-    else trial(&t->s, state_line(&t->s, y, z), y ? line_at(l, y - 1, z).dual : zero, z ? line_at(l, y, z - 1).dual : zero, u);
+    else trial(&t->s, state_line(&t->s, y, z), y ? line_at(l, y - 1, z).dual : zero, z ? line_at(l, y, z - 1).dual : zero,
+               u, upcoming);
 }
 
 INLINE void stream_line(float *to, const float *from, idx n) {
@@ -213,12 +215,14 @@ static void find_seam(const Tile *t, Py_buffer *edges[EDGES], float *work) {
     for (idx y = 0; y <= t->rows; y++) {
         float *lower = us + y % 2 * 2 * pitch, *last = us + (y + 1) % 2 * 2 * pitch;
         const int is_inside = !y || has_row_after(t, y - 1, edges);
+        const idx later = MIN(y + 1, s->lines.count - 1);
+        const Line upcoming = state_line(s, later, z - 1);
         if (is_inside) {
-            find_u(t, y, z - 1, edges, zero, lower), find_u(t, y, z, edges, zero, lower + pitch);
+            find_u(t, y, z - 1, edges, zero, lower, upcoming.x);
+            find_u(t, y, z, edges, zero, lower + pitch, state_line(s, later, z).x);
             stream_line(seam_line(t->below, y, SEAM_U, n), lower + pitch, n);
         }
         if (!y) continue;
-        const Line upcoming = state_line(s, MIN(y + 1, s->lines.count - 1), z - 1);
         const Front front = {{last, is_inside ? lower : last, last + pitch}, unused, pz, unused + pitch, upcoming};
         update(s, state_line(s, y - 1, z - 1), &front, NULL);
         stream_line(seam_line(t->below, y - 1, SEAM_PZ, n), pz, n);
@@ -239,13 +243,13 @@ static void step_tile(const Tile *t, idx y, Py_buffer *edges[EDGES], float *work
 #define RING_LINE(back) (ring + (turn + depth + 1 - (back)) % (depth + 1) * pitch)
     memcpy(pz, y && t->below ? seam_line(t->below, y - 1, SEAM_PZ, n) : zero, pitch * sizeof(float));
     for (idx k = 0, z = t->z0, turn = y * depth; k < depth; k++, z++, turn++) {
+        const Line upcoming = state_line(s, MIN(y + (k + 2) / depth, s->lines.count - 1), t->z0 + (k + 2) % depth);
         if (is_inside && !k && t->below) memcpy(RING_LINE(0), seam_line(t->below, y, SEAM_U, n), pitch * sizeof(float));
-        else if (is_inside) find_u(t, y, z, edges, zero, RING_LINE(0));
+        else if (is_inside) find_u(t, y, z, edges, zero, RING_LINE(0), upcoming.x);
         if (!y) continue;
-        const idx y_up = MIN(y + (k + 2) / depth, s->lines.count - 1), z_up = t->z0 + (k + 2) % depth;
         const float *above = k + 1 < depth ? RING_LINE(depth - 1) : t->above ? seam_line(t->above, y - 1, SEAM_U, n) : RING_LINE(depth);
         const Front front = {{RING_LINE(depth), RING_LINE(is_inside ? 0 : depth), above}, py + k * pitch, pz, fresh,
-                             state_line(s, y_up, z_up), 1, 1, s->steps ? at(s->steps, y - 1, z) : NULL};
+                             upcoming, 1, 1, s->steps ? at(s->steps, y - 1, z) : NULL};
         const Line line = state_line(s, y - 1, z);
         update(s, line, &front, sums);
         if (reader) reader->read(reader, y - 1, z, line.ahead, n);
@@ -313,7 +317,7 @@ static PyObject *py_tv_trial(PyObject *self, PyObject *args) {
     for (idx z = t.z0; z < t.z1; z++) {
         trial(&t.s, state_line(&t.s, 0, z),
               lines_before == Py_None ? zero : line_at(&before, 0, z).dual,
-              z ? line_at(l, 0, z - 1).dual : zero, u);
+              z ? line_at(l, 0, z - 1).dual : zero, u, u);
         memcpy(at(row, 0, z), u, l->n * sizeof(float));
     }
     PyEval_RestoreThread(thread);
