@@ -9,12 +9,12 @@ from nearhit.state.node_arrays import NodeArrays
 from nearhit.state.offload.pager import Pager
 
 
-def simulate(duration, cost, pace, iterations=80, resumed=0, set_up=15):
+def simulate(duration, cost, pace, iterations=80, resumed=0, set_up=15, machines=16):
     """A job whose saves of the state last and cost so many seconds.
 
     Returns the iterations that it saves, its seconds, and the most work that a crash would lose.
     """
-    schedule, started = Schedule(0, 16, True, -set_up), []
+    schedule, started = Schedule(0, machines, True, -set_up), []
     schedule.duration = duration
     now = began = saved_at = lost = 0.0
     until = -math.inf

@@ -14,10 +14,17 @@ def test_in_ten_minutes_saves_cost_under_5_percent_and_a_crash_under_15(
     assert lost + 5 + duration < 0.15 * seconds
 
 
-@pytest.mark.parametrize(("duration", "cost"), [(20, 5), (20, 10), (20, 19), (50, 12)])
+@pytest.mark.parametrize(("duration", "cost"), [(20, 5), (20, 8), (50, 12)])
 def test_where_both_cannot_be_had_saves_still_cost_under_5_percent(duration, cost):
     _, seconds, _ = simulate(duration, cost, 1.0, 560, set_up=40)
     assert 1.025 * 600 < seconds < 1.05 * 600
+
+
+@pytest.mark.parametrize("pace", [0.15, 1.2, 2.5, 7.0])
+@pytest.mark.parametrize(("lasting", "costing"), [(1, 0.3), (5, 1.6), (7, 5.5), (12, 4)])
+def test_whatever_saves_cost_a_crash_repeats_about_two_fifths_at_most(pace, lasting, costing):
+    _, seconds, lost = simulate(lasting * pace, costing * pace, pace, set_up=16 * pace)
+    assert lost < 0.42 * seconds
 
 
 def test_saves_that_last_as_long_come_more_often_if_they_cost_less():
@@ -26,8 +33,8 @@ def test_saves_that_last_as_long_come_more_often_if_they_cost_less():
 
 @pytest.mark.parametrize("pace", [0.02, 0.5, 1.2])
 @pytest.mark.parametrize("lasting", [1, 5, 12])
-def test_a_job_of_up_to_two_minutes_saves_its_state_once_near_half_way(pace, lasting):
-    [saved], _, _ = simulate(lasting * pace, lasting * pace / 3, pace, set_up=20 * pace)
+def test_on_one_machine_a_short_job_saves_its_state_once_near_half_way(pace, lasting):
+    [saved], _, _ = simulate(lasting * pace, lasting * pace / 3, pace, set_up=20 * pace, machines=1)
     assert 34 <= saved <= 40
 
 
@@ -51,6 +58,14 @@ def test_gathering_a_volume_from_several_machines_has_a_save_standing_by(
     machines, gathers, gap, due
 ):
     assert Schedule(0, machines, gathers, -15.0).is_due_at_the_end(gap) == due
+
+
+@pytest.mark.parametrize(("gap", "seconds"), [(20, 80), (71, 15), (90, 5)])
+def test_that_save_begins_before_a_crash_would_repeat_two_fifths(gap, seconds):
+    schedule = Schedule(0, 16, True, 0.0)
+    schedule.duration = 20
+    schedule.note_iteration(200)
+    assert schedule.seconds_of_long_writing(gap) == pytest.approx(seconds)
 
 
 def test_no_save_starts_that_the_iterations_would_outrun():

@@ -10,13 +10,18 @@ from statistics import fmean, median
 
 MOST_COST_SHARE = 0.045
 """Of a job's time. If saves that are so few can't keep `MOST_LOST_SHARE`, that gives way."""
+MOST_REDONE = 0.4
+"""Of a job's time, the most that a crash should repeat, whatever the saves cost."""
+MOST_REDONE_ON_ONE_MACHINE = 0.6
+"""There only a process can fail and leave the job running."""
 MOST_LOST_SHARE = 0.15
 """Of a job's time, the most that a crash at the worst moment should add."""
-BEARABLE_LOSS_SECONDS = 90.0
-"""A short job gets no further saves to lose less than this."""
+BEARABLE_LOSS_SECONDS = 30.0
+BEARABLE_ON_ONE_MACHINE = 90.0
+"""A short job gets no further saves to lose less than these."""
 LONGEST_GAP = 600.0
 LEAST_REDONE = 5.0
-"""Seconds of work that aren't worth a save beside the writing."""
+"""Seconds of work that aren't worth a further save, on one machine or beside the writing."""
 _NOTICING_SECONDS = 5.0
 _COLD_ITERATIONS = 2
 """A restart takes the time to notice the loss, a load, which lasts like a save, and so many."""
@@ -44,6 +49,7 @@ class Schedule:
         self.duration = state_bytes / _LIKELY_RATE
         """The seconds that the next save is expected to last."""
         self._writes_over_the_network = gathers_volume and machines > 1
+        self._is_apart = machines > 1
         self._began, self._last, self._set_up = now, now, 0.0
         self._seconds: deque[float] = deque(maxlen=9)
         self._quiet: deque[float] = deque(maxlen=5)
@@ -104,10 +110,10 @@ class Schedule:
         """Whether to keep the last iteration ready for a save, in case the writing takes long."""
         return self._writes_over_the_network and gap > LEAST_REDONE
 
-    @property
-    def seconds_of_long_writing(self) -> float:
-        """After so many, that save begins."""
-        return min(max(_WRITING_IN_SAVES * self.duration, LEAST_REDONE), LONGEST_GAP)
+    def seconds_of_long_writing(self, gap: float) -> float:
+        """After so many, that save begins. The last one began `gap` seconds before the writing."""
+        bearable = (MOST_REDONE * (self._last - self._began) - gap) / (1 - MOST_REDONE)
+        return min(max(min(_WRITING_IN_SAVES * self.duration, bearable), LEAST_REDONE), LONGEST_GAP)
 
     def is_due_after_a_failure(self, gap: float, left: int) -> bool:
         """Whether an epoch that follows one should make its first save. The gap is Young's."""
@@ -132,11 +138,16 @@ class Schedule:
         left = (iterations - iteration) * pace
         # A crash in the last gap loses no running save, so that gap may be longer by one.
         span = max(gap + left - self.duration, (gap + left) / 2)
-        lost = max(MOST_LOST_SHARE * (self._set_up + iterations * pace), BEARABLE_LOSS_SECONDS)
+        whole = self._set_up + iterations * pace
+        bearable = BEARABLE_LOSS_SECONDS if self._is_apart else BEARABLE_ON_ONE_MACHINE
+        lost = max(MOST_LOST_SHARE * whole, bearable)
         restart = _NOTICING_SECONDS + self.duration + _COLD_ITERATIONS * pace
         wanted = math.ceil(span / max(lost - restart - self.duration, self.duration, pace))
         allowance = MOST_COST_SHARE * (self._last - self._began + left) - self._spent
         affordable = 1 + math.floor(allowance / self.cost)
-        gaps = max(min(wanted, affordable), math.ceil(span / LONGEST_GAP), 1 + at_least_one)
+        on_one = max(MOST_REDONE_ON_ONE_MACHINE * whole, LEAST_REDONE + self.duration)
+        redone = MOST_REDONE * whole if self._is_apart else on_one
+        longest = min(max(redone - self.duration, self.duration, pace), LONGEST_GAP)
+        gaps = max(min(wanted, affordable), math.ceil(span / longest), 1 + at_least_one)
         in_time = at_least_one or left > self.duration  # otherwise the job would end first
         return gaps > 1 and in_time and gap + pace / 2 >= span / gaps

@@ -107,6 +107,7 @@ class Saving:
         self._idle.set()
         self._stands_by = False
         """Leader: whether a staged save has yet to be sent on its way."""
+        self._patience_at_the_end = 0.0
         self._began = awake()
         self.patience = 10 + state_bytes / _SLOWEST_DISK
         """Seconds after which a save is overdue."""
@@ -318,9 +319,7 @@ class Saving:
         return self._saver.has_surplus or bool(holders & self._slow_disks)
 
     def _should_stand_by(self) -> bool:
-        """Only in memory, where staging costs the end of the job next to nothing."""
-        is_due = self._schedule.is_due_at_the_end(awake() - self._began) and self._is_idle()
-        return is_due and self._saver.stages_in_memory(self._bytes_of(Order.STATE))
+        return self._schedule.is_due_at_the_end(awake() - self._began) and self._is_idle()
 
     def _due_regrouping(self, iteration: int) -> Regrouping | None:
         if not self._regrouping and awake() >= self._regroups_from:
@@ -403,6 +402,7 @@ class Saving:
         """Every rank calls this on the leader's order. Then its arrays may change again."""
         if Order.REGROUP in order:
             self._clear_the_way()
+        self._patience_at_the_end = self._schedule.seconds_of_long_writing(awake() - self._began)
         self._began, self._tried = awake(), iteration
         self._stands_by = Order.STANDBY in order and self._mesh.rank == 0
         self._schedule.note_save(self._bytes_of(order) / max(self._bytes_of(Order.STATE), 1))
@@ -465,7 +465,7 @@ class Saving:
 
     def _stand_by(self, iteration: int) -> None:
         """Collective, in the background. The epoch of a job that finishes first just ends."""
-        until = awake() + self._schedule.seconds_of_long_writing
+        until = awake() + self._patience_at_the_end
         while self._stands_by and not self._mesh.ended.wait(LOOK_SECONDS):
             if awake() >= until or self._changes.drain:
                 self.stop_standing_by()

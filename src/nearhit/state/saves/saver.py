@@ -184,9 +184,6 @@ class Saver:
         """The memory in which tiles will be staged, for the caller to touch before any save."""
         return as_array(self._snapshots.reserve())
 
-    def stages_in_memory(self, size: int) -> bool:
-        return size <= self._snapshots.limit
-
     def stage_all(
         self, iteration: int, tiles: Mapping[str, Buffer], pool: Executor | None
     ) -> list[Staged]:
