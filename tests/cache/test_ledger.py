@@ -69,19 +69,16 @@ class Native:
         self._dues_from = self.tables[0].row_bytes
         self.kept = np.full((PLANES, ROWS, sum(t.row_bytes for t in self.tables)), 0x7F, np.uint8)
 
-    def settle(self, turn, state, packed=False):
+    def settle(self, turn, state):
         missed = np.flatnonzero(~turn.rests)
         codes, (entries, dues) = (
             new_codes(missed, self.bits),
             (t.update(missed) for t in self.tables),
         )
         self.tables[1].forget(missed[~turn.keeps_dues[missed]])
-        kept, has_push = self.kept[missed] if packed else self.kept, turn.needs_push.any()
-        part = dues.part(kept[..., self._dues_from :], (0, 0), packed)
-        self.z.forward(
-            state, missed, entries.payer(kept, codes, turn.terms(), has_push, (0, 0), packed, part)
-        )
-        self.kept[missed] = kept if packed else kept[missed]
+        part = dues.part(self.kept[..., self._dues_from :], (0, 0))
+        port = entries.payer(self.kept, codes, turn.terms(), turn.needs_push.any(), dues=part)
+        self.z.forward(state, missed, port)
         self.damaged = entries.damaged | dues.damaged
         return opened(codes)
 
@@ -117,13 +114,6 @@ def test_the_momentum_weighted_errors_of_the_inputs_that_were_used_are_repaid():
         velocity = turn.momenta.now * velocity + used - planes_of(z, state)
         most = max(most, np.linalg.norm(velocity))
     assert np.linalg.norm(velocity) < 0.05 * most
-
-
-def test_a_packed_ledger_holds_the_bytes_of_a_whole_one():
-    whole, packed = (Native(TRANSFORMS["plain"], 6) for _ in "ab")
-    for (_, state), turn in zip(states(10), turns(), strict=False):
-        assert np.array_equal(whole.settle(turn, state), packed.settle(turn, state, packed=True))
-    assert np.array_equal(whole.kept, packed.kept)
 
 
 def one_turn(leads):

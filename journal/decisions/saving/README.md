@@ -11,5 +11,5 @@
 | [packs-and-direct-io](packs-and-direct-io.md) | A save is one pack, written directly to two disks | 0.1.0 | stands |
 | [reed-solomon-parity](reed-solomon-parity.md) | Each block of a pack has Reed-Solomon parity from ISA-L and PyECLib, which mends any four bad pages | 0.6.0 | stands |
 | [saves-between-machines](saves-between-machines.md) | Spread a save over partners, and don't compress it | 0.1.0 | Replaced: When to save, and giving way, by [less-to-redo](less-to-redo.md). The partners, by [copies-across-failure-domains](copies-across-failure-domains.md) |
-| [saves-by-their-cost](saves-by-their-cost.md) | A job measures what its saves cost the solve, spends at most a twentieth on them, and sends its last iteration only if the writing drags on | 0.6.0 | stands |
+| [saves-by-their-cost](saves-by-their-cost.md) | A job measures what its saves cost the solve, spends a twentieth on them unless a crash would repeat two fifths, and sends its last iteration only if the writing drags on | 0.6.0 | stands |
 | [what-a-save-costs](what-a-save-costs.md) | A save takes 2 core-seconds a GB beside the link's 7; packing would gain a tenth of that, and sending the parity or waiting for gaps nothing | 0.6.0 | stands |

@@ -1,5 +1,5 @@
 ---
-summary: A job measures what its saves cost the solve, spends at most a twentieth on them, and sends its last iteration only if the writing drags on
+summary: A job measures what its saves cost the solve, spends a twentieth on them unless a crash would repeat two fifths, and sends its last iteration only if the writing drags on
 status: stands
 release: 0.6.0
 ---
@@ -44,6 +44,21 @@ By itself, on three one-core imitation machines at 512²×128, the rule took the
 On the slab, four saves of the state and one of the last iteration become one, which is about 23 s by count.
 The price is that a crash can repeat half of a short job: 37 and 43 of 80 iterations in two trials.
 
+## The price was too high
+
+Version 0.5.0 had promised that a crash repeats about two fifths at most, and the rule had weakened that. The bound is back, whatever saves cost, and between machines the bearable loss is 30 s in place of 90.
+By the same simulation, with a set-up of 16 iterations' time:
+
+| Job, s | A save lasts, s | It costs, s | Saves | They take | A crash repeats at most | The rule for one machine |
+|---|---|---|---|---|---|---|
+| 600 | 10 | 2 | 11 | 3.7% | 10% | The same |
+| 600 | 20 | 10 | 3 | 5.0% | 30% | 2 saves, 42% |
+| 240 | 17 | 4 | 2 | 3.3% | 34% | The same |
+| 115 | 12 | 3 | 2 | 5.2% | 37% | 1 save, 48% |
+| 14 | 2 | 0.3 | 3 | 6.3% | 36% | 1 save, 50% |
+
+So a job whose saves cost over two iterations each may now spend more than 5% on them. The third row is the slab's. With its restart, a crash costs it 43% at the worst moment, so 25% holds only for one within about 35 s of a save's start.
+
 ## The last iteration
 
 | Option | An undisturbed slab | A crash in a long write |
@@ -53,7 +68,7 @@ The price is that a crash can repeat half of a short job: 37 and 43 of 80 iterat
 | Stage it from a timer, during the writing | 0 | No iteration, but the misfit and the sinks could never use the state's memory |
 | **Stage it at once, and send it if the writing has taken four saves' time** | The copy in memory: 0.15 s, by count | No iteration, from then on |
 
-It is also sent as soon as a node drains, the job parks or is told to stop, or naming the volume fails. A job without the memory for a snapshot does without, since staging would cost it a pass over its disk.
+It is also sent as soon as a node drains, the job parks or is told to stop, or naming the volume fails. It also goes before a crash would repeat two fifths. A job without the memory for a snapshot stages it on its disk, as 0.5.0 did.
 
 ## After a failure
 

@@ -51,6 +51,20 @@ Neither was built. The better would gain under 1% of the job on the dearest link
 
 None of these was run.
 
+## Against the disk's rate
+
+A save of 768 MiB from `open_state`, with both copies on one disk and three busy Zen 5 cores for everything, took 0.7 to 0.95 s: 34 to 56% of the rate of two plain files, which took 0.37.
+Staging took 0.07 s, the two copies 0.66, the commit 0.02 and deleting the last save 0.11. So even copies at the disk's full rate would give 65%, and the aim of 70% needs a save that returns before the old one is gone.
+The copies' 1.6 core-seconds a GB are spread out: parity 0.5, checksums 0.15, and the rest in the kernel and the interpreter.
+
+| Tried, in turn, six saves or more each | Median seconds |
+|---|---|
+| As it is | 0.87 |
+| The partner receives a block while it writes the last, and the parity is appended beside the block's write | 0.93, with 2.1 core-seconds a GB |
+| Three packs side by side | 0.87 |
+
+Neither was kept.
+
 ## A save in every iteration
 
 A model's stress test of 0.5.0 found 2.5 times the job's time, in memory and offloaded. It is now 1.6 and 2.3 times in memory, at two sizes, and 3.2 times offloaded, in [single runs](../../../docs/performance/cluster.md#what-saves-and-failures-cost).

@@ -28,7 +28,8 @@ volume_rows._LEAST_STRIP_BYTES = volume_rows._COMMIT_SECONDS = 0
 from nearhit.jobs.worker.save_schedule import Schedule
 from nearhit.jobs.worker import saving
 saving._WAIT_BEFORE_WRITING = 0
-saving.Saving._should_stand_by, Schedule.seconds_of_long_writing = saving.Saving.wait, lambda *_: 600
+saving.Saving._should_stand_by = saving.Saving.wait
+Schedule.seconds_of_long_writing = lambda *_: 600
 """
 
 

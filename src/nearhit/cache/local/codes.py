@@ -177,7 +177,6 @@ class Update:
         terms: np.ndarray,
         takes_momentum: bool,
         origin: tuple[int, int] = (0, 0),
-        packed: bool = False,
         dues: tuple | None = None,
     ) -> Port:
         """Moves entries by each place's float32 `terms` (`turns/ledger.py`), into `codes`.
@@ -185,7 +184,7 @@ class Update:
         Unless it `takes_momentum`, that counts as zero. The `dues` are a `part` of a table of
         debts and marks, which only places that take turns touch.
         """
-        table = self.part(kept, origin, packed)
+        table = self.part(kept, origin)
         return codes._port(_PAY, table, terms, takes_momentum, dues=dues)
 
     def adder(
@@ -228,11 +227,11 @@ class Update:
         if self.damaged.any():
             raise Damaged(f"{what} did not match its checksum")
 
-    def part(self, kept: np.ndarray, origin: tuple[int, int], packed: bool = False) -> tuple:
-        """As a port takes it. If `packed`, `kept` holds only the codes' places, in their slots."""
-        places = slice(origin[0], None if packed else origin[0] + len(kept))
+    def part(self, kept: np.ndarray, origin: tuple[int, int]) -> tuple:
+        """As a port takes it."""
+        places = slice(origin[0], origin[0] + len(kept))
         versions = self._old[places], self._new
-        return self._table.bits, kept, *versions, self.damaged[places], origin, packed
+        return self._table.bits, kept, *versions, self.damaged[places], origin
 
 
 def flat_rows(array: np.ndarray) -> np.ndarray:

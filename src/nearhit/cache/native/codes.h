@@ -23,9 +23,7 @@ INLINE Py_ssize_t slot_of(const Coder *c, Where at) { return ((int32_t *)c->view
 
 INLINE char *codes_at(const Coder *c, Where at) { return address(&c->codes, slot_of(c, at), at); }
 
-INLINE char *piece_of(const Coder *c, const Table *t, Where at) {
-    return address(&t->pieces, t->packed ? slot_of(c, at) : at.place, at);
-}
+INLINE char *piece_of(const Coder *c, const Table *t, Where at) { return address(&t->pieces, at.place, at); }
 
 #include "rounding.h"
 
@@ -111,9 +109,9 @@ static int is_usable(const Coder *c) {
     const Port *p = &c->port;
     const Py_ssize_t slots = v[CODES].obj && v[CODES].ndim ? v[CODES].shape[0] : 0;
     const int kept = c->action == ANSWER ? OWED : c->action == SEND && c->table.bits == TREND ? TREND : WHOLE;
-    int usable = fits(&c->table, kept, p, slots) && fits(&c->trend, TREND, p, slots);
-    usable &= fits(&c->dues, DUES, p, slots) && (c->action == PAY || !c->dues.bits);
-    if (c->action == PAY || c->action == ADD) usable &= c->table.bits && (c->action == PAY || !c->table.packed);
+    int usable = fits(&c->table, kept, p) && fits(&c->trend, TREND, p);
+    usable &= fits(&c->dues, DUES, p) && (c->action == PAY || !c->dues.bits);
+    if (c->action == PAY || c->action == ADD) usable &= c->table.bits != 0;
     if (c->action == ANSWER) usable &= v[FIGURES].len == 16 * p->rows;
     if (c->action == PAY) usable &= v[FIGURES].len == (Py_ssize_t)sizeof(Terms) * p->places;
     if (c->trend.bits) usable &= v[FACTORS].len == 4 * TREND_FACTORS * p->places;

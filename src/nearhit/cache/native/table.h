@@ -12,7 +12,6 @@ typedef struct {
 
 typedef struct {
     int bits;
-    int packed;       /* whether its places are in the order of the codes' slots */
     uint32_t version; /* of what is written */
     Where origin;     /* of these bytes in the whole table */
     Pieces pieces;
@@ -88,12 +87,12 @@ static int holds(const Py_buffer *view, const Port *port, Py_ssize_t places, siz
            (!view->len || view->strides[2] == 1);
 }
 
-/* A converter for (bits, array, versions, version, damaged, origin, packed), or for None. */
+/* A converter for (bits, array, versions, version, damaged, origin), or for None. */
 static int take_table(PyObject *given, Table *t) {
     PyObject *array, *versions, *damaged;
     if (given == Py_None) return 1;
-    const int taken = PyArg_ParseTuple(given, "iOOIO(Li)p", &t->bits, &array, &versions, &t->version, &damaged,
-                                       &t->origin.place, &t->origin.row, &t->packed) &&
+    const int taken = PyArg_ParseTuple(given, "iOOIO(Li)", &t->bits, &array, &versions, &t->version, &damaged,
+                                       &t->origin.place, &t->origin.row) &&
                       !PyObject_GetBuffer(array, &t->array, PyBUF_STRIDED) &&
                       !PyObject_GetBuffer(versions, &t->versions, PyBUF_CONTIG) &&
                       !PyObject_GetBuffer(damaged, &t->damaged, PyBUF_CONTIG);
@@ -101,8 +100,8 @@ static int take_table(PyObject *given, Table *t) {
     return taken;
 }
 
-static int fits(const Table *t, int bits, const Port *port, Py_ssize_t slots) {
-    return !t->bits || (t->bits == bits && holds(&t->array, port, t->packed ? slots : port->places, kept_bytes(bits)) &&
+static int fits(const Table *t, int bits, const Port *port) {
+    return !t->bits || (t->bits == bits && holds(&t->array, port, port->places, kept_bytes(bits)) &&
                         t->damaged.len == port->places && t->versions.len == 4 * port->places);
 }
 
