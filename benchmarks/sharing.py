@@ -3,7 +3,7 @@
     python -m benchmarks.sharing --pair-mb-s 100 300
 
 `step_times.json` has each virtual machine's time for its step in each iteration of real jobs, in
-hundredths of the median's. Planes are taken to be as slow as rows, and a move to cost two
+hundredths of the median's. Planes are taken to be as slow as rows, and a move to cost three
 iterations and its bytes.
 """
 
@@ -20,7 +20,7 @@ from nearhit.lamino.geometry import make_geometry
 TRACES = json.loads(Path(__file__).with_name("step_times.json").read_text())
 PHASE_SECONDS = 0.5
 """The median machine's for its rows, and again for its planes."""
-_COLD_ITERATIONS, _LAG = 2, 2
+_COLD_ITERATIONS, _LAG = 3, 2
 
 
 def replay(slowness, rate=3e8, rest=0.3, growth=1.3, slices=512, cores=()):

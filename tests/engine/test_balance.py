@@ -56,6 +56,6 @@ def test_where_links_set_the_pace_more_cores_earn_no_more_rows():
     assert ratio < 0.75 and partition.growth < 1.2
 
 
-def test_it_gains_on_the_speeds_of_real_machines():
+def test_it_gains_on_some_real_machines_and_loses_on_none():
     ratios = [replay(np.array(t) / 100)[0] for name, t in TRACES.items() if name.startswith("slab")]
-    assert np.mean(ratios) < 0.97 and max(ratios) < 1.03
+    assert min(ratios) < 0.97 and max(ratios) <= 1

@@ -35,7 +35,7 @@ Each figure below is the sum of the slowest node's steps, over that with even sh
 Rows move in memory, between two iterations of one epoch. No save, election or load takes part.
 
 1. Each node's seconds on its rows and on its planes ride on the iteration's sum. The leader keeps candidate shares, and scores each only on the *next* iteration, so noise can't argue for itself.
-2. Once the old shares have lost half of a move's price, and the iterations left would repay it 1.5 times, it says so in the next sum. The following step sends no planes ahead.
+2. Once the old shares have lost a quarter of a move's price, and the iterations left would repay it 1.5 times, it says so in the next sum. The following step sends no planes ahead.
 3. A link's rate is its bytes over its time in transit, in the last iterations. With those rates the leader takes the best of three moves, or none: rows go across the whole team, or only among 8 or 4 ranks.
 4. The solves stop. The saved arrays' rows and the kernels go to their new holders, one array at a time, and the entries begin afresh, as after a load.
 
@@ -49,19 +49,19 @@ A node is still dropped for a slow link, or if no move is in prospect.
 
 ## What it gains
 
-`python -m benchmarks.sharing` replays the rule itself on those traces. Planes are as slow as rows, links take 0.3 s of an iteration, and a move costs two iterations and its bytes.
+`python -m benchmarks.sharing` replays the rule itself on those traces. Planes are as slow as rows, links take 0.3 s of an iteration, and a move costs three iterations and its bytes.
 Each figure is the iterations' time over that with even shares.
 
 | A pair's link, MB/s | Cube on 64 | On 57 | Slab | Again | On busier hosts |
 |---|---|---|---|---|---|
 | 100 | 1.00 | 1.00 | 1.00 | 1.00 | 1.00 |
-| 200 | 1.00 | 1.00 | 1.00 | 0.91 | 1.00 |
-| 300 | 0.95 | **1.06** | 1.00 | 0.88 | 1.00 |
-| 3,000 | 0.83 | 0.94 | 0.95 | 0.82 | 0.98 |
+| 200 | 1.00 | 1.00 | 1.00 | 1.00 | 1.00 |
+| 300 | 1.00 | 1.00 | 1.00 | 0.95 | 1.00 |
+| 3,000 | 0.87 | 1.00 | 0.96 | 0.86 | **1.07** |
 
 The rule's patience was chosen on these same traces. The last is from the run under "What went wrong".
 
-So on busy hosts it gains up to a sixth, and can lose a little. It gains most where a machine is lastingly slower.
+So on busy hosts it gains little, unless the links are fast. It gains most where a machine is lastingly slower.
 
 Four imitation machines of one core solved 512²×128, and one worker was stopped for 4 ms in every 8 (`--busy-nodes 1`). Other work disturbed these cores. These runs had an earlier, less patient rule. The iterations' seconds:
 
@@ -84,6 +84,9 @@ The hardest one's contrast changed by 0.9 to 9.4% with moves, and by 1.4 to 7.1%
   Five other moves were refused only after the solve had wound down for them. So the rule now knows the links' rates from the start, and its patience counts a move's bytes. That has not run on real machines.
 - The links' rates were then probed with 8 MB after the first step, and again only once a move seemed due. But the data term's save fills the links just then, so a low reading was never corrected.
   In a replay of 64 nodes with two at 2.5 times the others' time, a reading of 50 MB/s allows no move, where 200 gives 0.74 of the time. We suspect that in the full job, which made none. The probes are gone.
+- **With the iterations' rates, the next real move lost too,** about 17 s of 293. One node was at twice the others' time in iterations 9 to 12, and recovered soon after the move. The move took 10 s, and the next iterations 6 more.
+  The rule had priced it at 1.5 iterations and its bytes. It now counts three, and expects shares to stay good for 30 iterations in place of 40. Replayed on that run's own figures, it makes no move. It still gives 0.74 with two of 64 nodes lastingly slow.
+  Expecting a spell to last as long again as it has, as the rule for dropping does, made no move on any real trace, and was a dozen iterations late for those two nodes.
 - The first model took all time outside the work to grow with the largest share. But much of it is the cores' handling of messages, which a slow node sheds too. It refused good moves until the kernel's time in transit told the two apart.
 - Kernels are laid out for one vector width, so moving them between unlike processors gave a wrong volume. Such teams now make them again.
 

@@ -176,3 +176,20 @@ The job neither moved rows from them nor left them behind. We have not found out
 ## The slab, thread by thread
 
 **The question:** a third of the cores' time is idle in the slab's iterations. How much of that is behind slower machines, how much in a node's own serial stretches, and what fills the first iterations and the end? One machine has neither unequal hosts nor their dear fresh memory.
+
+Two runs on 16 machines, with other chips. The second cluster's processors had only AVX2.
+
+| Build | Seconds | 0.5.0 | GB between workers | Kernels, s | Iteration 1 | 2 to 19 | 20 to 40 | With hits | Writing |
+|---|---|---|---|---|---|---|---|---|---|
+| 94bb575a | 301 | | 317 | 22 | 10.9 | 3.4 | 2.7 | 1.8 | 26 |
+| ff877b83, with a faster codec | 293 | 326 | 291 | 13 | 10.4 | 3.6 | 2.7 | 1.9 | 13 |
+
+The second lost 17 s to [a move of rows](shares-by-speed.md#what-went-wrong).
+
+**No node has serial stretches worth mending.** Whichever machine comes last in an iteration is busy for 87 to 94% of it. The others' idle time is their waiting for that one, twice an iteration: for its rows, and for its planes.
+With hits, the median machine took 0.75 s for its rows and 0.7 for its planes, and the slowest 0.9 and 0.8. Which one is slowest changes within a few iterations, so shares can't follow it.
+So every core-second counts in full, and bytes count by the 6.5 core-seconds that a gigabyte costs there.
+
+- **The links' own bursts.** Sixteen machines that swapped 8 MB with each peer over plain TCP took 0.5 to 1.4 s, which is about 170 MB/s each. BBR and CUBIC made no difference.
+- **Writing is the command's disk.** In the first run it took 630 MB/s for 8 s, 300 for 10 s, and then 10 s to sync.
+- **The limit.** In iterations 20 to 40, FFTs and TV took 29% of the cores' time, or 0.77 s. Eighty such iterations, the first 12 s and the disk's 13 s come to 87 s, with nothing for codes, links, kernels or waiting. So 100 s is out of reach on these machines.

@@ -16,7 +16,7 @@ from nearhit.engine.partition import Partition
 _HALF_LIFE = 10
 """Iterations, after which a measurement counts half."""
 _REMEMBERED, _JUDGED, _LEAST_JUDGED = 40, 12, 2
-_HORIZON = 40
+_HORIZON = 30
 """The most iterations for which shares are expected to stay good."""
 _TRUST = (1.0, 0.5, 0.0)
 """Powers of the speeds. Where links set the pace, the shares had better stay closer to even."""
@@ -25,9 +25,9 @@ _GROWING_WAIT = 0.5
 _NEIGHBOURHOODS = (0, 8, 4)
 """Ranks among which rows move, with 0 for all. Across a large team, nearly every row would."""
 _LEAST_GAIN = 0.05  # of an iteration
-_COLD_ITERATIONS, _COLD_SECONDS = 1.5, 0.2
+_COLD_ITERATIONS, _COLD_SECONDS = 3.0, 0.2
 """What a move costs beside its bytes: fresh memory, and entries that begin afresh."""
-_PATIENCE = 0.5
+_PATIENCE = 0.25
 """The share of a move's whole cost that the old shares must have lost."""
 _MARGIN = 1.5
 _RELIEF = 0.75
