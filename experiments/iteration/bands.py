@@ -18,7 +18,7 @@ from threadpoolctl import threadpool_limits
 from benchmarks.reuse.trials import Case, Trial
 from nearhit.backends.cpu.tv import Prox
 from nearhit.backends.host.state import State, in_memory
-from nearhit.cache.local.codes import PIECE, Codes, code_bytes, pass_rows, squeeze
+from nearhit.cache.local.codes import Codes, code_bytes, pass_rows, squeeze
 from nearhit.cache.turns.allowance import Moment
 from nearhit.cache.turns.ledger import Momenta, Turn
 from nearhit.engine import error_limits
@@ -41,10 +41,12 @@ def rotation(rows):
 
 
 def coded_bytes(counts):
-    array = np.empty((1, counts.size // PIECE, code_bytes(PIECE, 16)), np.uint8)
-    port = Codes(array, PIECE, 16, units=np.ones(1, "f")).writer()
-    pass_rows(counts.reshape(1, -1, PIECE), port, write=False)
-    return len(squeeze([array], 16, PIECE))
+    """Of `[real or imaginary part of a plane, pixel]`, whose width is a multiple of 64."""
+    n = math.isqrt(counts.shape[1])
+    rows = counts.reshape(-1, 2, n, n // 64, 64).transpose(0, 2, 3, 1, 4).reshape(1, -1, 2 * n)
+    array = np.empty((1, rows.shape[1], code_bytes(2 * n, 16)), np.uint8)
+    pass_rows(rows, Codes(array, 2 * n, 16, units=np.ones(1, "f")).writer(), write=False)
+    return len(squeeze([array], 16, 2 * n))
 
 
 def solve(trial, band):
