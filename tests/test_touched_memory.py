@@ -1,6 +1,7 @@
 """The reserve of pages that a worker touches ahead of its job."""
 
 import threading
+from unittest import mock
 
 import numpy as np
 import psutil
@@ -37,6 +38,14 @@ def test_arrays_take_touched_pages_and_free_them(grown):
     row = second[-1]
     del first, second
     assert 90 < grown() < 120 and (row == 2).all()
+
+
+def test_threads_that_make_way_leave_the_rest_untouched():
+    with mock.patch.object(touched_memory, "touch", lambda _: touched_memory.make_way(0)):
+        touched_memory.fill(256 * MIB, 2)
+        wait_for(lambda: not any(t.name == "first touch" for t in threading.enumerate()), "them")
+    assert touched_memory._reserve._touched < 8 * MIB
+    touched_memory.release()
 
 
 def test_a_reserve_that_nobody_takes_goes_back(monkeypatch):

@@ -62,11 +62,6 @@ def advise(address: int, size: int, advice: int) -> None:
     _libc.madvise(address, size, advice)
 
 
-def populate(address: int, size: int) -> None:
-    """Have the kernel supply these pages now. No value changes."""
-    advise(address, size, _MADV_POPULATE_WRITE)
-
-
 def populate_huge(address: int, size: int) -> None:
     """Give shared memory one huge page, by collapsing, which needs a small one to be present.
 

@@ -10,7 +10,8 @@ import threading
 import weakref
 from contextlib import suppress
 
-from nearhit.libc import HUGE_PAGE, advise, populate
+from nearhit._touch import touch
+from nearhit.libc import HUGE_PAGE, advise
 
 _LEAST_TAKEN_BYTES = 8 << 20
 """Smaller buffers come and go, and would only use the reserve up."""
@@ -33,8 +34,9 @@ class _Reserve:
         self._expiry.daemon = True
 
     def start(self, threads: int) -> None:
-        for _ in range(threads):
-            toucher = threading.Thread(target=self._touch, name="first touch", daemon=True)
+        self.threads = threads
+        for number in range(threads):
+            toucher = threading.Thread(None, self._touch, "first touch", [number], daemon=True)
             toucher.start()
             self._touchers.append(toucher)
         self._expiry.start()
@@ -61,14 +63,13 @@ class _Reserve:
     def _give_back(self, start: int, size: int) -> None:
         advise(self._address + start, size, mmap.MADV_DONTNEED)
 
-    def _touch(self) -> None:
-        """In short calls, since no other thread can map or free memory during one."""
-        while True:
+    def _touch(self, number: int) -> None:
+        while number < self.threads:
             with self._lock:
                 if (start := self._touched) >= self._end:
                     return
                 self._touched += HUGE_PAGE
-            populate(self._address + start, HUGE_PAGE)
+            touch(memoryview(self._mapping)[start : start + HUGE_PAGE])
 
 
 _reserve: _Reserve | None = None
@@ -82,6 +83,12 @@ def fill(size: int, threads: int) -> None:
         if not _reserve and size >= _LEAST_TAKEN_BYTES:
             _reserve = _Reserve(size)
             _reserve.start(threads)
+
+
+def make_way(threads: int) -> None:
+    """Go on with only so many threads, since the process now has other work."""
+    if reserve := _reserve:
+        reserve.threads = threads
 
 
 def take(size: int) -> memoryview | None:

@@ -88,3 +88,17 @@ In the imitation, on a busy host and in turn, the three together cut the screeni
 took 6.1, 6.9 and 10.0 s before and 5.4, 6.3 and 7.3 after, with the backprojection, which is within that host's noise.
 
 What is left is the four trips between all machines: two for the kernels, the spectra and the backprojected planes. They ran at 130 to 170 MB/s a node, with a third of the cores idle.
+
+## The touchers held up every other thread
+
+A later run had hosts that took 6 s a GB. Its nodes touched memory on two cores until the 24th second, with the other two idle for the first twelve. The kernels, which ran beside that, took 13 s in place of 8.
+
+`MADV_POPULATE_WRITE` holds the lock on the whole address space while the host supplies a huge page. So every new thread, and every large array that came or went, waited for one.
+An ordinary fault locks only its own mapping, so `_touch.c` now writes each page's first byte back atomically. On one machine, beside two touchers and in turn:
+
+| Milliseconds to start a thread that maps and unmaps 1 MiB | Three runs |
+|---|---|
+| `MADV_POPULATE_WRITE` | 4.8, 3.5, 2.0 |
+| Faults | 0.2, 0.2, 0.3 |
+
+All cores now touch until the worker has its job or frames to measure, and half of them afterwards. Four took 1.5 to 2.1 s for 5 GiB, and two 2.8 to 9.1.

@@ -95,9 +95,6 @@ def test_a_sweep_that_resumes_on_other_nodes_stays_on_course(tmp_path, monkeypat
         assert distance(cached, exact) < 0.003
 
 
-@pytest.mark.skipif(
-    tuple(map(int, os.uname().release.split(".")[:2])) < (5, 14), reason="the kernel can't"
-)
 def test_touching_ahead_supplies_pages_and_changes_no_value():
     array = in_memory((64, 1 << 20), np.uint8)
     array[3] = 7

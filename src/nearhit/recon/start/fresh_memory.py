@@ -17,7 +17,7 @@ from nearhit.state.saves.saver import Saver
 def touch_ahead(node: Member, size: int) -> None:
     """Before there is a budget, and so within half of what the node has and of what is free."""
     free = memory_of(node) * psutil.virtual_memory().available // psutil.virtual_memory().total
-    touched_memory.fill(min(size, free // 2), max(node.cores // 2, 1))
+    touched_memory.fill(min(size, free // 2), node.cores)
 
 
 def touch_state(backend: HostBackend, engine: Engine) -> AbstractContextManager[None]:

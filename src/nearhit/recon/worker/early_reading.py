@@ -46,6 +46,7 @@ class EarlyReading:
         """Whether it is that job's scan. The frames and the touched memory are then the job's."""
         offer = self.frames.offer
         self._has_its_job = bool(offer and offer.is_of(spec.source, spec.scan_stamp))
+        self._make_way()
         return self._has_its_job
 
     def end(self) -> bool:
@@ -55,6 +56,9 @@ class EarlyReading:
             return True
         self._thread.join(_ENDING_SECONDS)
         return not self._thread.is_alive()
+
+    def _make_way(self) -> None:
+        touched_memory.make_way(max(self._invitation.node.cores // 2, 1))
 
     def _run(self) -> None:
         try:
@@ -75,9 +79,9 @@ class EarlyReading:
             link.settimeout(_LONGEST_WAIT)
             link.send(node.name)
             self.frames.offer = offer = link.receive(Offer)[0]
-            touch_ahead(node, offer.memory)
             scan = _own_copy(offer, stack)
             link.send(Reply(bool(scan), room_for_frames(node)))
+            touch_ahead(node, offer.memory)
             if scan:
                 self._measure(link, scan)
             else:
@@ -90,6 +94,7 @@ class EarlyReading:
             link.send(Measured(piece, layouts), *(each.data for each in figures))
 
         while sweep := sweep_for((request := link.receive(Measure)[0]).order, scan):
+            self._make_way()
             parallel_map(partial(answer, sweep), request.pieces, self._invitation.node.cores)
 
     def _keep(self, command: Connection, secret: bytes) -> None:

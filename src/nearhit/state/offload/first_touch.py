@@ -4,7 +4,6 @@ In a virtual machine a fresh gigabyte can take a thread two seconds. The threads
 priority: on a busy machine, one that yields may hold the interpreter's lock for seconds.
 """
 
-import mmap
 import threading
 from collections import deque
 from collections.abc import Iterable, Iterator
@@ -12,16 +11,13 @@ from contextlib import contextmanager
 
 import numpy as np
 
-from nearhit.libc import advise
+from nearhit import _touch
 from nearhit.state.offload.pipeline import HUGE_PAGE
-
-_MADV_POPULATE_WRITE = 23
 
 
 @contextmanager
 def touching(arrays: Iterable[np.ndarray], threads: int) -> Iterator[None]:
     """Works through the arrays in the background, until the block ends. No value changes."""
-    # In short calls, since no other thread can map or free memory during one.
     pieces = deque(
         memory[start : start + HUGE_PAGE]
         for memory in (a.reshape(-1).view(np.uint8) for a in arrays if a.flags.c_contiguous)
@@ -35,8 +31,7 @@ def touching(arrays: Iterable[np.ndarray], threads: int) -> Iterator[None]:
                 piece = pieces.popleft()
             except IndexError:
                 return
-            lead = piece.ctypes.data % mmap.PAGESIZE
-            advise(piece.ctypes.data - lead, len(piece) + lead, _MADV_POPULATE_WRITE)
+            _touch.touch(piece)
 
     for _ in range(min(threads, len(pieces))):
         threading.Thread(target=touch, name="first touch", daemon=True).start()

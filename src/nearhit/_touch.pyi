@@ -1,0 +1,3 @@
+import numpy as np
+
+def touch(memory: memoryview | np.ndarray, /) -> None: ...
