@@ -34,7 +34,13 @@ We had expected a fixed width to cost over a bit. It follows the spectrum's leve
 
 An exact job keeps every bit. So do jobs on fast links, and those that keep their spectra for a refill or on disk.
 
-## Not the kernels
+## The kernels
 
 Their two trips carry 1.1 GB a node. We expected the lags to be small away from the origin, and so cheap. But an error in the operator acts on the whole volume in every iteration:
-for the chip of 512, 25 bits a float moved it by 1.6 millionths, 22 bits by 5.5, and 20 bits by 19. So a fifth of those bytes could be saved, or about a second. That was not built.
+
+| Bits of a lag, for the chip of 512 | **24.7** | 21.7 | 19.7 | 16.7 |
+|---|---|---|---|---|
+| That chip's largest change, in millionths | **1.6** | 5.5 | 19 | 258 |
+| The other four samples' | **0.4 to 1.7** | 0.9 to 5.0 | 6 to 22 | 40 to 119 |
+
+So only the first step is safe, and it saves 23%. It applies to the kernels that are made beside the examination, which took 8 to 13 s on 16 machines.

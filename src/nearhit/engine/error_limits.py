@@ -61,6 +61,7 @@ _MOST_HELD = 3.0
 """TV's weight times noise over peak, up to which the dual's 16 bits are fine enough for the solve
 not to follow their rounding."""
 _STEP_OF_SPECTRA = 2.0**-21  # of the densest shade
+_STEP_OF_LAGS = 2.0**-26  # of the operator's norm over the grid's width
 _LEAST_PEAK = 1e-20  # under it, TV's weight and the cache's differences leave single precision
 
 
@@ -126,10 +127,19 @@ def steps_of_set_up(problem: Problem, survey: Survey, lipschitz: float) -> tuple
     They move the volume about as much as float32's own rounding does. An exact job's are 0.
     See journal/decisions/job/rounding-the-set-up.md.
     """
+    step = _STEP_OF_SPECTRA * _share_of_steps(problem, survey) * survey.shades.densest
+    return step, step / 2 * lipschitz / _longest_ray(problem.geometry)
+
+
+def step_of_lags(problem: Problem, survey: Survey, lipschitz: float) -> float:
+    """The same for the kernels' lags."""
+    return _STEP_OF_LAGS * _share_of_steps(problem, survey) * lipschitz / problem.geometry.n
+
+
+def _share_of_steps(problem: Problem, survey: Survey) -> float:
     g, fineness = problem.geometry, min((problem.tolerance or 0.0) / _FINE_TOLERANCE, 1.0)
-    share = min(share_of_detail(g, survey, problem.iterations, w) for w in problem.tv_weights)
-    step = _STEP_OF_SPECTRA * fineness * share * survey.shades.densest
-    return step, step / 2 * lipschitz / _longest_ray(g)
+    shares = (share_of_detail(g, survey, problem.iterations, each) for each in problem.tv_weights)
+    return fineness * min(shares)
 
 
 def share_of_detail(geometry: Geometry, survey: Survey, iterations: int, tv_weight: float) -> float:

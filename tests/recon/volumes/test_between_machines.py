@@ -31,7 +31,7 @@ if {}:
 def counting(self, read=Epoch._read):
     before, refills = self._mesh.bytes_sent, read(self)
     if self._leads:
-        pathlib.Path("{}/sent").write_text(str(self._mesh.bytes_sent - before))
+        pathlib.Path("{}/sent").write_text(f"{{before}} {{self._mesh.bytes_sent - before}}")
     return refills
 
 Epoch._read = counting
@@ -69,8 +69,9 @@ def test_a_cached_set_up_sends_a_third_less_and_moves_no_spot(
     for cache in "off", "on":
         given = {"lamino_angle": 20, "slices": 16, "nodes": nodes, "cache": cache}
         volumes[cache] = read(nearhit.reconstruct(scan, out=tmp_path / cache, **given).volumes[0])
-        sent[cache] = int((tmp_path / "sent").read_text())
-    assert sent["on"] < 0.72 * sent["off"]
+        sent[cache] = np.loadtxt(tmp_path / "sent")
+    assert sent["on"][0] < sent["off"][0] - 400_000  # the kernels' lags, and the small copy
+    assert sent["on"][1] < 0.72 * sent["off"][1]
     assert 0 < local_change(volumes["on"], volumes["off"]) < 3e-6
 
 

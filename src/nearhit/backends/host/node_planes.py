@@ -1,6 +1,7 @@
 """One node's work on whole planes."""
 
 from collections.abc import Callable
+from contextlib import AbstractContextManager, nullcontext
 from typing import NamedTuple
 
 import numpy as np
@@ -18,6 +19,7 @@ from nearhit.team.alone import Alone
 from nearhit.team.choice import open_exchange
 from nearhit.team.mesh import Mesh
 from nearhit.team.moving import move_layers
+from nearhit.team.rounded import rounded_to
 from nearhit.team.socket_exchange import SocketExchange
 
 _TASKS_PER_THREAD = 4
@@ -55,6 +57,8 @@ class NodePlanes:
         self.operator = Planes(local.geometry)
         self.kernels: dict[int, np.ndarray] = {}
         self.has_kernels = False
+        self.lag_step = 0.0
+        """To which the kernels' lags are rounded on slow links, unless it is 0."""
         self._follow_rows()
 
     def reshare(self) -> None:
@@ -122,7 +126,13 @@ class NodePlanes:
                 return self.exchange.each(self.owners, self._make_kernel)
             self.use_threads(self._local.store.budget.threads.misfit)
             for quadrant in range(self.operator.quadrants):
-                self._repack(quadrant, make or self.operator.lags, take or self._add_lags)
+                with self._rounding_lags():
+                    self._repack(quadrant, make or self.operator.lags, take or self._add_lags)
+
+    def _rounding_lags(self) -> AbstractContextManager[None]:
+        if self.has_fast_links or not isinstance(self.exchange, SocketExchange):
+            return nullcontext()
+        return self.exchange.packed(*[rounded_to(self.lag_step)] * 2)
 
     def _make_kernel(self, plane: int) -> None:
         self._local.team.check()

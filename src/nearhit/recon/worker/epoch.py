@@ -25,6 +25,7 @@ from nearhit.backends.host.zooming import Shadows
 from nearhit.cache.remote.fetch import SOCKETS_ONLY_VARIABLE
 from nearhit.cluster.registry.base import RegistryUnavailable
 from nearhit.engine.budget import Budget
+from nearhit.engine.error_limits import step_of_lags
 from nearhit.engine.iteration import Engine, Refill
 from nearhit.engine.partition import Partition
 from nearhit.engine.store import BandStore
@@ -145,6 +146,8 @@ class Epoch(BaseEpoch):
             backend = self._new_backend(expected, expected.geometry, store, growth)
             stack.enter_context(closing(backend))
             stack.push(self._end_on_failure)  # before the backend waits for its threads
+            step = step_of_lags(expected.problem, self._spec.survey, backend.lipschitz)
+            backend.planes.lag_step = step
             backend.make_kernels()
             self._mesh.barrier()
             return backend.planes.made_kernels()
