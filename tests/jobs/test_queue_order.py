@@ -11,6 +11,7 @@ from nearhit.cluster import jobs
 from nearhit.cluster.handle import Cluster, Member
 from nearhit.jobs.queue import admission, line, placing, room
 from nearhit.jobs.queue.admission import OutputTaken, Queue, Ticket
+from nearhit.jobs.records import JobRecords, Progress
 from nearhit.state.ledger import Ledger
 from tests.jobs.mixing import Spec
 
@@ -145,6 +146,18 @@ def test_a_flood_of_high_jobs_starves_nothing(desk, priority, levels):
     desk.now += line.AGEING + 1
     desk.queue.advance()
     assert desk.suspend() == ["patient"], "its turn is over"
+
+
+def test_nor_do_short_ones_that_keep_coming_during_a_long_set_up(desk):
+    desk.submit("patient", 9)
+    JobRecords(desk.cluster.registry, "patient").progress.post(Progress("patient", 9, "reading"))
+    for number in range(30):
+        desk.now += 0.09 * line.AGEING
+        desk.submit(str(number), 9, "high")
+        if not desk.suspend():
+            break
+        desk.end(str(number), after=0.011 * line.AGEING)
+    assert number == 10 and desk.running() == ["patient"]
 
 
 def test_a_stuck_high_job_goes_behind_all_that_wait(desk):

@@ -31,6 +31,9 @@ The job's next team must not take this for a failure, since 25 of those without 
 | How often a job was passed | A few previews of seconds would make a long job untouchable |
 | The time for which more urgent jobs ran, for the first job of each level, unless its equals still hold room | Chosen |
 
+Running pays that age off. At first it did so in the set-up too, which a suspension throws away, so a short preview every half minute would have starved a large job for good.
+Such time now counts as waiting, and a job that has risen to the top finishes its set-up.
+
 ## Small jobs in idle room
 
 Slurm's backfill needs run times, which nobody gives us, and a guess that was too short would delay the head. So a guest is simply stopped, in the same swap that starts the head.

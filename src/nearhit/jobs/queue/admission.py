@@ -21,6 +21,7 @@ from nearhit.jobs.queue import attendance, line, queue_record, room
 from nearhit.jobs.queue.line import Ticket
 from nearhit.jobs.queue.placing import Placing, holdings
 from nearhit.jobs.queue.room import Holding
+from nearhit.jobs.records import BEFORE_ITERATING, JobRecords
 from nearhit.jobs.team import Team
 from nearhit.state.errors import UnknownJob
 from nearhit.state.ledger import Ledger
@@ -93,10 +94,13 @@ class Queue:
 
     def suspend(self, job: str) -> None:
         """Free the room of a job that has ended its epoch to give way. It keeps its place."""
+        progress = JobRecords(self._cluster.registry, job).progress.peek()
+        in_vain = bool(progress and progress.state in BEFORE_ITERATING)
 
         def stop(ticket: Ticket) -> Ticket:
             is_due = ticket.job == job and ticket.reservation and ticket.gives_way_to
-            return line.stopped(ticket, ticket.gives_way_to, time.time()) if is_due else ticket
+            stopped = line.stopped(ticket, ticket.gives_way_to, time.time(), in_vain)
+            return stopped if is_due else ticket
 
         self._change_and_tell(lambda tickets: Placing(self._cluster).admit([*map(stop, tickets)]))
 

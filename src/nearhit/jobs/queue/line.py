@@ -57,6 +57,10 @@ class Ticket(msgspec.Struct, frozen=True):
         return _LEVELS.index(self.priority or "normal")
 
     @property
+    def is_at_the_top(self) -> bool:
+        return self.level == _HIGH
+
+    @property
     def wants_room(self) -> bool:
         return not (self.reservation or self.is_parked)
 
@@ -78,10 +82,10 @@ def guests_behind(head: Ticket, tickets: list[Ticket]) -> list[Ticket]:
 
 def suspendable(head: Ticket, tickets: list[Ticket], now: float) -> list[Ticket]:
     """The same for those that would stop at a save. One that has risen to the top has its turn."""
-    if min(head.own_level, head.level) < _HIGH:
+    if not (head.priority == "high" and head.is_at_the_top):
         return []
     lower = (t for t in in_order(tickets) if t.reservation and t.priority != "high")
-    return [t for t in lower if t.level < _HIGH or abs(now - t.since) > AGEING]
+    return [t for t in lower if not t.is_at_the_top or abs(now - t.since) > AGEING]
 
 
 def started(ticket: Ticket, reservation: Reservation, is_guest: bool, now: float) -> Ticket:
@@ -89,9 +93,11 @@ def started(ticket: Ticket, reservation: Reservation, is_guest: bool, now: float
     return replace(ticket, reservation=reservation, is_guest=is_guest, gives_way_to="", since=now)
 
 
-def stopped(ticket: Ticket, gives_way_to: str, now: float) -> Ticket:
-    age = max(ticket.age - abs(now - ticket.since), 0.0)
-    return replace(ticket, reservation=None, gives_way_to=gives_way_to, since=now, age=age)
+def stopped(ticket: Ticket, gives_way_to: str, now: float, in_vain: bool = False) -> Ticket:
+    """A job that ran `in_vain`, since it must repeat its set-up, has as good as waited."""
+    seconds = abs(now - ticket.since)
+    ticket = _aged(ticket, seconds if in_vain else -seconds)
+    return replace(ticket, reservation=None, gives_way_to=gives_way_to, since=now)
 
 
 def behind(ticket: Ticket, others: list[Ticket]) -> Ticket:
@@ -108,9 +114,12 @@ def aged_by(ended: Ticket, tickets: list[Ticket], now: float) -> list[Ticket]:
     running = (t.level for t in tickets if t.reservation and not t.is_guest)
     below = min([ended.own_level, *running])
     firsts = {t.level: t.job for t in reversed(waiting(tickets)) if t.level < below}
+    return [
+        _aged(t, max(now - max(ended.since, t.since), 0.0)) if t.job in firsts.values() else t
+        for t in tickets
+    ]
 
-    def aged(ticket: Ticket) -> Ticket:
-        age = ticket.age + max(now - max(ended.since, ticket.since), 0.0)
-        return replace(ticket, age=min(age, AGEING * (_HIGH - ticket.own_level)))
 
-    return [aged(t) if t.job in firsts.values() else t for t in tickets]
+def _aged(ticket: Ticket, seconds: float) -> Ticket:
+    least, most = min(ticket.age, 0.0), AGEING * (_HIGH - ticket.own_level)
+    return replace(ticket, age=min(max(ticket.age + seconds, least), most))

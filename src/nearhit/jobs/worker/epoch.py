@@ -336,11 +336,11 @@ class BaseEpoch(ABC):
             self._mesh.end_with(drain.ending)
 
     def _look_for_urgent_jobs(self) -> None:
-        """A team that has not iterated yet gives way at once, and one that has at a save."""
+        """A team gives way at a save, or at once in its set-up unless it has waited long."""
         ticket, suspension = Queue(self._cluster).ticket(self._job), None
         if ticket and ticket.gives_way_to:
             suspension = Ending(gave_way(ticket.gives_way_to), planned=tuple(self._mesh.names))
-            if self._progress.state in BEFORE_ITERATING:
+            if self._progress.state in BEFORE_ITERATING and not ticket.is_at_the_top:
                 self._mesh.end_with(suspension)
         self._changes.suspension = Regrouping(suspension) if suspension else None
 
