@@ -24,8 +24,8 @@ def rounded_to(step: float) -> Packing | None:
         _rounded.squeeze(values, ends, out, step)
         return out[: ends.max(initial=0)]
 
-    def spread(blocks: np.ndarray, into: Sequence[np.ndarray] | np.ndarray) -> None:
-        flat = _floats([into] if isinstance(into, np.ndarray) else into)
+    def spread(blocks: np.ndarray, into: Sequence[np.ndarray]) -> None:
+        flat = _floats(into)
         if len(flat) == 1:
             return _rounded.spread(blocks, flat[0], step)
         ends = np.cumsum([0, *map(len, flat)]).tolist()

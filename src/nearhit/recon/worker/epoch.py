@@ -5,7 +5,7 @@ import time
 from collections.abc import Callable
 from concurrent.futures import Future, ThreadPoolExecutor
 from contextlib import AbstractContextManager, ExitStack, closing, suppress
-from functools import partial
+from functools import cached_property, partial
 from operator import call
 from pathlib import Path
 from typing import Any
@@ -275,8 +275,7 @@ class Epoch(BaseEpoch):
         cores, one_host = [each.cores for each in members], len({m.host for m in members}) == 1
         sockets_only = bool(os.environ.get(SOCKETS_ONLY_VARIABLE))  # as if the links were slow
         is_cached = prepared.spec.problem.tolerance is not None
-        on_a_link = np.bincount(np.unique(self._hosts, return_inverse=True)[1], cores).max()
-        is_fast = one_host or (is_cached and are_links_fast(self._mesh, int(on_a_link)))
+        is_fast = one_host or (is_cached and self._are_links_fast)
         hardware = Hardware(
             cores,
             one_host=one_host,
@@ -290,6 +289,13 @@ class Epoch(BaseEpoch):
         device = self._mesh.share(self._orders.settings.device, str)  # a command may be changing it
         new_backend = backend_for(device, self._mesh, self._hosts)
         return new_backend(geometry, self._mesh, store, hardware, seed)
+
+    @cached_property
+    def _are_links_fast(self) -> bool:
+        """Collective, the first time."""
+        cores = [each.cores for each in self._team.members]
+        on_a_link = np.bincount(np.unique(self._hosts, return_inverse=True)[1], cores).max()
+        return are_links_fast(self._mesh, int(on_a_link))
 
     def _shed_small_nodes(self) -> None:
         """The examination may have found that the job needs more than this team was chosen for."""
