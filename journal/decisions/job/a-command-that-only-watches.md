@@ -63,3 +63,19 @@ On one machine, only running the three chains side by side would halve the ends.
 
 The move would delete about 400 lines, and `recon` has 12,000. We looked for the rest in its largest parts: recognising a job and its lost runs, converting earlier releases' jobs, the memory plan, batches, regions and parts on the nodes.
 Each is a documented feature with little that is written twice, so `recon` gets much smaller only if some of them are given up.
+
+## Why 25 s outside the iterations are out of reach
+
+One run of the slab at ff877b83, on 16 machines whose hosts supplied fresh memory slowly:
+
+| Seconds | Took | Least, by bytes at the rates that were seen |
+|---|---|---|
+| Imports, screening, survey, submission and election | 9.3 | 8: 5.4 GB of frames at 700 MB/s |
+| Kernels, with the examination beside them | 15.5 | 0, if they were made during the screening |
+| Reading and backprojection | 12.0 | 6: 1.2 GB a node at 200 MB/s |
+| Levels, misfit and writing | 16.5 | 13: 8.6 GB at the 650 MB/s of the command's disk |
+
+So the least is 27 s with float32 voxels, and the disk has half of it. `--dtype uint16` halves the disk's bytes.
+
+The largest gain that is left is to make the kernels during the screening. They need only the angles, the tilt and the grid. But they cross the links, and workers have a team only once a job is stored.
+That takes step 1 of the order above, which was not built. A speculative backprojection would gain nothing more, since it needs the same links.

@@ -44,3 +44,15 @@ Their two trips carry 1.1 GB a node. We expected the lags to be small away from 
 | The other four samples' | **0.4 to 1.7** | 0.9 to 5.0 | 6 to 22 | 40 to 119 |
 
 So only the first step is safe, and it saves 23%. It applies to the kernels that are made beside the examination, which took 8 to 13 s on 16 machines.
+
+## What it gains
+
+Three imitation machines of one busy core at 0.25 Gbit/s, and a chip of 512²×128. Three runs each, in turn:
+
+| Seconds | Whole floats | Rounded |
+|---|---|---|
+| Examination and kernels | 5.3, 5.4, 5.3 | 4.3, 4.5, 4.4 |
+| Reading | 2.3, 2.2, 2.0 | 1.4, 1.7, 1.7 |
+| Backprojection | 1.7, 1.8, 1.9 | 1.1, 1.0, 0.9 |
+
+On 16 real machines the reading and the backprojection took 12.0 s with it, and 14.3 s on other machines without. They were then short of cores, which [were touching memory](touching-memory-ahead.md#the-touchers-held-up-every-other-thread).

@@ -26,4 +26,6 @@ Today's step changes no mean of 3³ voxels by more than 1.1 millionths in these 
 The step is a power of two, so zeros stay zeros and no sign changes. It applies only to rows that pass through a command, in a job that uses the cache. An exact job keeps every bit on every route.
 This is rounding, and no reuse. By its bytes the slab's writing should take 9 s. On [slower machines](touching-memory-ahead.md#what-real-machines-showed) it took 11.7, at about 390 MB/s on the link.
 
+A disk that takes 650 MB/s of floats needs 300 MB/s on the link with it, and 470 without. Links have carried 300 to 700, so it stays.
+
 Only volumes from 256 MiB on are rounded. A smaller one would gain under a second, and its last bits would depend on which node wrote it.

@@ -133,4 +133,7 @@ The differences and planes of bytes are now made in C, and from the line before,
 | Unpacking it | 2.4 | 0.7 |
 | Unpacking rounded voxels | 4.3 | 1.0 |
 
+A later run on other machines wrote in 13 s, beside the save of its last iteration. Here fresh blocks took 3.7 s for 6.4 GB, and 2.2 s the second time (`experiments/job_ends/fresh_blocks.py`).
+Writing the draft's blocks ahead, during the solve, was not built on so little evidence: it doubles every disk's writes.
+
 A command that takes 2048²×128 voxels now uses 2.2 to 3.2 core-seconds in place of 4.0 to 5.2. Rice's code with a parameter for each 16 to 128 values would have saved no bits: 13.8 to 14.3 a voxel, against 13.9.
