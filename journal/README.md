@@ -52,9 +52,9 @@ the `release` that first held the entry and, if something has taken its place, `
 | [Bugs of the cache across nodes](bugs/cache-sharing/README.md) | 20 |
 | [Bugs of saves and offloaded state](bugs/saves/README.md) | 54 |
 | [Bugs of clusters and their teams](bugs/cluster/README.md) | 57 |
-| [Bugs of commands, batches and outputs](bugs/commands/README.md) | 72 |
+| [Bugs of commands, batches and outputs](bugs/commands/README.md) | 73 |
 | [Bugs of reading files](bugs/files/README.md) | 33 |
-| [Bugs of screening and correcting frames](bugs/screening/README.md) | 62 |
+| [Bugs of screening and correcting frames](bugs/screening/README.md) | 63 |
 | [Bugs of finding and checking the geometry](bugs/geometry/README.md) | 35 |
 | [Bugs of the solver and its memory](bugs/solver/README.md) | 40 |
 | [Bugs of upgrades](bugs/upgrades/README.md) | 20 |

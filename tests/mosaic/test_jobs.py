@@ -4,12 +4,14 @@ import shutil
 import subprocess
 
 import h5py
+import numpy as np
 import pytest
 from msgspec.structs import replace
 
 import nearhit
 from benchmarks.mosaic import placing_error, volume_error, write_tiles
 from nearhit import NearhitError
+from nearhit.scans.volumes.reading import open_volume
 from tests.recon.jobs import command
 
 OPTIONS = {"lamino_angle": 20, "slices": 12, "iterations": 30, "nodes": 1}
@@ -86,3 +88,17 @@ def test_a_mosaic_never_replaces_a_scan_and_needs_one_pixel_size(tiles, tmp_path
             file[place].attrs["units"] = "um"
     with pytest.raises(NearhitError, match="tile_0_2 has 2 µm"):
         nearhit.reconstruct_mosaic(paths, out=tmp_path / "slab.h5", **OPTIONS)
+
+
+def test_a_mosaic_of_relative_tiles_says_so(tiles, tmp_path):
+    paths = [shutil.copy(path, tmp_path) for path in tiles[0]]
+    for path in paths:
+        with h5py.File(path, "r+") as file:
+            group = file["exchange"]
+            phase = np.log(group["data"][:] / group["data_white"][:].mean(0)).astype("f4")
+            del group["data"], group["data_white"], group["data_dark"]
+            group["data"] = phase
+    options = OPTIONS | {"normalised": "phase", "phase_sign": "negative", "iterations": 10}
+    report = nearhit.reconstruct_mosaic(paths, out=tmp_path / "slab.h5", **options)
+    with open_volume(report.volume) as volume:
+        assert volume.parameters["relative_densities"] and "relative" in report.notices[0]

@@ -160,3 +160,18 @@ def test_blocks_join_to_the_sample_also_after_an_interruption(
     with open_volume(path) as volume:
         assert np.abs(volume[:, 20:160, 20:160] - sample[:40, 20:160, 20:160]).max() < 0.15
         assert not volume[:, :5].any()
+
+
+def test_slabs_that_were_found_at_other_heights_of_the_stage_are_joined(as_tiles):
+    corners, sample = true_corners(motors := motors_of(1, 3)), texture()
+    tiles = as_tiles([cut(sample, corner) for corner in corners])
+    for tile, height in zip(tiles, (0, 9, -7), strict=True):
+        tile.volume.parameters["z_offset"] = height
+    assert error_of(placing.place(tiles, motors, None, False, POOL), corners) < 0.15
+
+
+@pytest.mark.parametrize(("factor", "pairs"), [(1.0, []), (1.5, [(1, 2)])])
+def test_an_overlap_of_two_densities_is_told(as_tiles, factor, pairs):
+    corners, sample = true_corners(motors := motors_of(1, 3)), texture()
+    tiles = as_tiles([cut(sample, c) * f for c, f in zip(corners, (1, 1, factor), strict=True)])
+    assert placing.uneven(placing.place(tiles, motors, None, False, POOL).matches) == pairs

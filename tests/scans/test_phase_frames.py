@@ -183,6 +183,13 @@ def test_what_cannot_be_levelled_names_its_cause(tmp_path, spoil, options, cause
         prepared(tmp_path, spoil(lags(FITS)), **options)
 
 
+def test_a_view_that_ptychography_left_flat_is_refused(tmp_path):
+    frames = waves(lags(FITS))
+    frames[50] = 1
+    with pytest.raises(NearhitError, match=r"projection 50 .* is blank"):
+        prepared(tmp_path, frames)
+
+
 def test_a_failed_view_can_be_skipped(tmp_path):
     views, _ = prepared(tmp_path, _with_a_failed_view(lags(FITS)), skip_proj="37")
     assert np.abs(views - np.delete(lags(FITS), 37, 0)).max() < 0.01

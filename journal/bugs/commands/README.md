@@ -43,6 +43,7 @@
 | [another-volumes-shifts-were-replaced](another-volumes-shifts-were-replaced.md) | A list of shifts or a batch's report stays with a volume that stays | 0.5.0 | fixed |
 | [another-work-folder-deleted-a-draft](another-work-folder-deleted-a-draft.md) | The same command with another `--work-dir` deleted a running job's draft | 0.3.0 | fixed |
 | [batch-names-of-sweeps](batch-names-of-sweeps.md) | A batch gives no scan a name that ends like a sweep's or a doubtful volume's | 0.4.0 | fixed |
+| [bug-a-mosaic-forgot-what-its-tiles-knew](bug-a-mosaic-forgot-what-its-tiles-knew.md) | Mosaics refused slabs at other stage heights, and were silent on relative or unequal densities. | 0.6.0 | fixed |
 | [cancel-in-a-copy-harms-the-original](cancel-in-a-copy-harms-the-original.md) | `jobs cancel` in a copy of a work folder deleted the original's draft and saves | 0.3.0 | fixed |
 | [cancel-in-the-old-folder-harmed-the-copy](cancel-in-the-old-folder-harmed-the-copy.md) | `jobs cancel` in the folder that a job was copied from deleted the saves and draft of the copy | 0.3.0 | fixed |
 | [changed-scan-blocks-its-command](changed-scan-blocks-its-command.md) | A scan that changed under a job without its command blocked that command | 0.3.0 | fixed |

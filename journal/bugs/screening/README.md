@@ -32,6 +32,7 @@
 | [binning-filled-empty-pixels](binning-filled-empty-pixels.md) | Pixels that counted nothing were given light before they were averaged | 0.5.0 | fixed |
 | [blank-darks](blank-darks.md) | Blank darks displaced the real ones | 0.3.0 | open |
 | [bright-ratio-unhooked-the-monitor](bright-ratio-unhooked-the-monitor.md) | --bright-ratio or separate flats mis-scaled a scan with a beam monitor | 0.5.0 | fixed |
+| [bug-flat-views-of-phase-stayed-in](bug-flat-views-of-phase-stayed-in.md) | Views that ptychography left flat passed for air. They now stop the run. | 0.6.0 | fixed |
 | [darks-of-an-odd-name-were-passed-over](darks-of-an-odd-name-were-passed-over.md) | A scan of counts without darks asks for them, in place of a search for files that look like darks | 0.6.0 | fixed |
 | [darks-of-another-exposure](darks-of-another-exposure.md) | Darks of another exposure were subtracted in silence | 0.3.0 | Replaced: Its short exposures, by [what-the-files-recorded-was-ignored](../files/what-the-files-recorded-was-ignored.md) |
 | [darks-read-as-flats](darks-read-as-flats.md) | TIFF darks among or beside the flats were neither used nor named | 0.5.0 | fixed |

@@ -27,6 +27,8 @@ class Match(NamedTuple):
     """Of the second tile's first voxel from the first tile's, along z, y and x."""
     correlation: float
     agrees: bool
+    densities: tuple[float, float] = (0.0, 0.0)
+    """Each tile's mean in their overlap."""
 
 
 def reach(width: float) -> int:
@@ -69,7 +71,22 @@ def match(one: Tile, other: Tile, expected: np.ndarray) -> Match:
         return Match(expected.astype(float), best, False)
     spread = 1.48 * np.median(np.abs(scores[peak[0]][is_judged]))
     agrees = best >= min(_ALIKE, max(_FAINT, _STANDS_OUT * spread))
-    return Match(expected + peak - reaches + _summit(around), best, bool(agrees))
+    offset = expected + peak - reaches
+    return Match(
+        offset + _summit(around), best, bool(agrees), _means(one, other, offset, start, size)
+    )
+
+
+def _means(
+    one: Tile, other: Tile, offset: np.ndarray, start: np.ndarray, size: np.ndarray
+) -> tuple[float, float]:
+    """Of each tile, in the part of a box that both have measured."""
+    parts = (one, box_of(start, size)), (other, box_of(start - offset, size))
+    shared = np.all([tile.inside(np.r_[box[1]], np.r_[box[2]]) > _RIM for tile, box in parts], 0)
+    first, second = (
+        tile.read(box).mean(0)[shared].sum() / max(shared.sum(), 1) for tile, box in parts
+    )
+    return float(first), float(second)
 
 
 def _window(

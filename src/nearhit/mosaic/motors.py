@@ -18,7 +18,9 @@ Positions = str | os.PathLike[str] | Mapping[str, Sequence[float]]
 _PIXELS = ("px", "pixel")
 _STACK = "/measurement/instrument/sample_motor_stack/setup"
 _STILL = 2.0  # pixels, within which a motor has not moved between tiles
-_HEADING = re.compile(r"(?:\w+[ _])?([xy])(?:[ _(\[/]+(\w+)[)\]]?)?", re.IGNORECASE)
+_HEADING = re.compile(
+    r"(?:\w+[ _])?([xy])(?:[ _]pos(?:ition)?)?(?:[ _(\[/]+(\w+)[)\]]?)?", re.IGNORECASE
+)
 _ADVICE = "name the two datasets with --position-paths, or give a table with --positions"
 
 
@@ -134,7 +136,8 @@ def _row_of(scan: Path, rows: Mapping[str, Sequence[float]]) -> np.ndarray:
     ends = {(name, Path(name.replace("\\", "/")).parts) for name in rows}
     paths = scan.parts, (*scan.parent.parts, scan.stem)
     fitting = [(len(end), name) for name, end in ends if any(p[-len(end) :] == end for p in paths)]
-    if not fitting:
+    elsewhere = [(0, name) for name, end in ends if end[-1:] == (scan.name,)]
+    if not (fitting := fitting or elsewhere * (len(elsewhere) == 1)):
         raise NearhitError(f"--positions has no line for {scan.name}")
     try:
         values = np.array(row := rows[max(fitting)[1]], float)

@@ -23,6 +23,7 @@ MOTOR_AXES = {
 }
 """For each way in which two motors can lie, where each moves the view, in z, y and x."""
 _PAIRS_FOR_AXES = 6
+_SAME_DENSITY = 0.1  # of the densest overlap's
 _CLEARLY_WORSE, _CLEARLY_FURTHER = 0.75, 2.0
 _LEAST_MISFIT, _MISFIT_BY_WIDTH = 1.0, 1 / 512
 """A pair that is further than both from the other pairs' verdict, in pixels, contradicts them."""
@@ -67,7 +68,9 @@ def place(
         corners = own + motors @ MOTOR_AXES[axes]
         keys = [(a, b, *np.rint(corners[b] - corners[a]).astype(int).tolist()) for a, b in pairs]
         new = [key for key in keys if key not in known]
-        found = parallel_map(lambda k: match(tiles[k[0]], tiles[k[1]], np.array(k[2:])), new, pool)
+        found = parallel_map(
+            lambda k: _at_either_height(tiles[k[0]], tiles[k[1]], k[2:]), new, pool
+        )
         known.update(zip(new, found, strict=True))
         return [known[key] for key in keys]
 
@@ -82,6 +85,22 @@ def place(
             "that they are of this sample and tilt. If the overlaps are plain, pass --trust-motors"
         )
     return Placement(axes, by_motors, corners, matches)
+
+
+def uneven(matches: dict[Pair, Match]) -> list[Pair]:
+    """The pairs whose densities differ where they overlap."""
+    levels = {pair: found.densities for pair, found in matches.items() if found.agrees}
+    most = _SAME_DENSITY * np.abs([*levels.values()]).max(initial=0)
+    return [pair for pair, (one, other) in levels.items() if abs(one - other) > most]
+
+
+def _at_either_height(one: Tile, other: Tile, expected: tuple[int, ...]) -> Match:
+    """Slabs lie at two heights on the detector if the sample bends, or if the stage was raised."""
+    found, level = match(one, other, np.array(expected)), one.shape[0] // 2 - other.shape[0] // 2
+    if expected[0] == level:
+        return found
+    rival = match(one, other, np.array([level, *expected[1:]]))
+    return max(found, rival, key=lambda each: (each.agrees, each.correlation))
 
 
 def _found_axes(

@@ -209,6 +209,8 @@ class Preparer:
         for index, frame in enumerate(raw):
             name = self._named(first, index) if how.is_strict else ""
             phase = unwrapped(frame, self._dead, name)
+            if name and np.fmax.reduce(phase, None) == np.fmin.reduce(phase, None):
+                raise NearhitError(f"{name} is blank (one phase); leave it out with --skip-proj")
             out[index] = how.sign * without_plane(phase, self._level_weights) + how.level
 
     def _named(self, first: int | None, index: int) -> str:
