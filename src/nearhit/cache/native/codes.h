@@ -5,6 +5,7 @@
 #include "table.h"
 
 enum { OPEN, SEND, ANSWER, ADD, PAY };
+enum { LATER = 2 }; /* places */
 enum { CODES, SLOTS, UNITS, FACTORS, FIGURES, ARRAYS };
 
 typedef struct Coder {
@@ -25,19 +26,33 @@ INLINE char *codes_at(const Coder *c, Where at) { return address(&c->codes, slot
 
 INLINE char *piece_of(const Coder *c, const Table *t, Where at) { return address(&t->pieces, at.place, at); }
 
+INLINE void request(const char *first, const size_t bytes) {
+    UNROLLED for (size_t at = 0; at < bytes + 63; at += 64) __builtin_prefetch(first + Py_MIN(at, bytes - 1));
+}
+
+/* The transform along z goes from place to place, which no processor foresees. It asks for all of
+ * them beforehand, but they may not fit the core's cache. Turns leave out every other place. */
+INLINE void request_later_place(const Coder *c, Where at, const int room, const int with_dues) {
+    if ((at.place += LATER) >= c->port.places || slot_of(c, at) < 0) return;
+    request(codes_at(c, at), code_bytes(room));
+    if (c->table.bits) request(piece_of(c, &c->table, at), kept_bytes(WHOLE));
+    if (c->trend.bits) request(piece_of(c, &c->trend, at), kept_bytes(TREND));
+    if (with_dues) request(piece_of(c, &c->dues, at), kept_bytes(DUES));
+}
+
 #include "rounding.h"
 
 #include "ledger.h"
 
-INLINE void pass_send(const Coder *c, Where at, Floats *given, const int room) {
-    if (!c->table.bits) return encode(c, at, given, room);
+INLINE void pass_send(const Coder *c, Where at, Floats *given, const int kind) {
+    if (!c->table.bits) return encode(c, at, given, kind);
     Floats sent[VECTORS];
     char *kept = piece_of(c, &c->table, at);
     if (c->table.bits == TREND) { /* it keeps only what the rounding loses */
         Words made[VECTORS / 4];
         const char *lost = to_build_on(&c->table, at, kept, TREND);
         EACH_VECTOR sent[i] = given[i] += levels_at(lost, i, 8) * *units_of(lost, TREND);
-        encode(c, at, sent, room);
+        encode(c, at, sent, kind);
         EACH_VECTOR sent[i] = given[i] - sent[i];
         const float unit = furthest(peaks(sent)) * (1 / MOST_LEVEL);
         narrow(sent, inverse_of(unit), made, 8);
@@ -45,19 +60,21 @@ INLINE void pass_send(const Coder *c, Where at, Floats *given, const int room) {
     }
     const Floats *old = (const Floats *)to_build_on(&c->table, at, kept, WHOLE);
     EACH_VECTOR sent[i] = given[i] - old[i];
-    encode(c, at, sent, room);
+    encode(c, at, sent, kind);
     EACH_VECTOR given[i] = sent[i] += old[i];
     seal(&c->table, at, kept, (const Words *)sent, NULL, WHOLE);
 }
 
 /* A writer has a function for each kind of codes, in which its piece stays in registers. */
 typedef int Pass(const Port *, Where, float *);
-#define WRITER(name, room)                                                 \
-    static int name##_##room(const Port *port, Where at, float *given) {   \
+#define WRITER(name, kind)                                                 \
+    static int name##_##kind(const Port *port, Where at, float *given) {   \
         if (slot_of((const Coder *)port, at) < 0) return 0;                \
-        return name((const Coder *)port, at, (Floats *)given, room), 1;    \
+        return name((const Coder *)port, at, (Floats *)given, kind), 1;    \
     }
-#define WRITERS(name) WRITER(name, 0) WRITER(name, 8) WRITER(name, 16) static Pass *const name##s[] = {name##_0, name##_8, name##_16};
+#define WRITERS(name)                                                              \
+    WRITER(name, 0) WRITER(name, 8) WRITER(name, 9) WRITER(name, 16) WRITER(name, 17) \
+    static Pass *const name##s[] = {name##_0, [8] = name##_8, name##_9, [16] = name##_16, name##_17};
 WRITERS(pass_send) WRITERS(pass_pay) WRITERS(pass_answer)
 
 static int pass_add(const Port *port, Where at, float *values) {
@@ -141,8 +158,8 @@ static PyObject *port(PyObject *self, PyObject *args) {
     }
     if (made && is_usable(c)) {
         Pass *const *writers = c->action == SEND ? pass_sends : c->action == PAY ? pass_pays : pass_answers;
-        const int room = c->views[UNITS].obj ? c->bits : 0;
-        c->port.pass = c->action == OPEN ? pass_open : c->action == ADD ? pass_add : writers[room / 8];
+        const int kind = c->views[UNITS].obj ? c->bits + !!c->trend.bits : 0;
+        c->port.pass = c->action == OPEN ? pass_open : c->action == ADD ? pass_add : writers[kind];
         c->codes = pieces_of(c->views + CODES, code_bytes(c->bits));
         return capsule;
     }

@@ -18,8 +18,9 @@ INLINE int gets_dues(const Coder *c, Where at) { return ((const Terms *)c->views
 
 INLINE int uses_dues(const Coder *c, Where at) { return c->dues.bits && (version_at(&c->dues, at) || gets_dues(c, at)); }
 
-INLINE void pay(const Coder *c, Where at, const Floats *given, const int with_dues, const int room) {
+INLINE void pay(const Coder *c, Where at, const Floats *given, const int with_dues, const int kind) {
     _Alignas(64) static const float no_momentum[PIECE];
+    if (kind) request_later_place(c, at, kind & ~1, with_dues);
     Floats sent[VECTORS], entry[VECTORS], next[2][VECTORS];
     char *kept = piece_of(c, &c->table, at);
     const Floats *old = (const Floats *)to_build_on(&c->table, at, kept, WHOLE);
@@ -35,8 +36,8 @@ INLINE void pay(const Coder *c, Where at, const Floats *given, const int with_du
             sent[i] = SUM(0), next[0][i] = SUM(1), next[1][i] = SUM(2);
         }
     } else EACH_VECTOR sent[i] = t[0][GAP] * (given[i] - old[i]);
-    if (!room && c->bits == WHOLE) EACH_VECTOR sent[i] = (old[i] + sent[i]) - old[i];
-    encode(c, at, sent, room);
+    if (!kind && c->bits == WHOLE) EACH_VECTOR sent[i] = (old[i] + sent[i]) - old[i];
+    encode(c, at, sent, kind);
     EACH_VECTOR entry[i] = old[i] + sent[i];
     seal(&c->table, at, kept, (const Words *)entry, NULL, WHOLE);
     if (!with_dues || !gets_dues(c, at)) return;
@@ -50,17 +51,17 @@ INLINE void pay(const Coder *c, Where at, const Floats *given, const int with_du
     seal(&c->dues, at, piece_of(c, &c->dues, at), made, units, DUES);
 }
 
-INLINE void pass_pay(const Coder *c, Where at, Floats *given, const int room) {
-    uses_dues(c, at) ? pay(c, at, given, 1, room) : pay(c, at, given, 0, room);
+INLINE void pass_pay(const Coder *c, Where at, Floats *given, const int kind) {
+    uses_dues(c, at) ? pay(c, at, given, 1, kind) : pay(c, at, given, 0, kind);
 }
 
-INLINE void pass_answer(const Coder *c, Where at, Floats *given, const int room) {
+INLINE void pass_answer(const Coder *c, Where at, Floats *given, const int kind) {
     double *figures = (double *)c->views[FIGURES].buf + 2 * at.row;
     const Word sample = {((const Bits *)given)[(at.row * 37u + at.piece * 59u) % PIECE] ^ ~mix(at.piece) << 31};
     Floats squares = {0};
     EACH_VECTOR squares += given[i] * given[i];
     figures[0] += sum_of(squares), figures[1] += sample.value;
-    if (!c->table.bits) return encode(c, at, given, room);
+    if (!c->table.bits) return encode(c, at, given, kind);
 
     Floats due[VECTORS], debt[VECTORS], sent[VECTORS];
     Words made[VECTORS * OWED / 32];
@@ -73,7 +74,7 @@ INLINE void pass_answer(const Coder *c, Where at, Floats *given, const int room)
         debt[i] = levels_at(old + 2 * PIECE, i, 8) * on_debt + owed * on_owed;
         sent[i] = (due[i] = owed * unit + given[i]) + repaid * debt[i];
     }
-    encode(c, at, sent, room);
+    encode(c, at, sent, kind);
     EACH_VECTOR due[i] -= sent[i], debt[i] += due[i];
     const float new_unit = furthest(further(peaks(due), peaks(debt))) * (1 / 32767.0f), inverse = inverse_of(new_unit);
     narrow(due, inverse, made, 16), narrow(debt, inverse * (1 / DEBT_UNITS), made + VECTORS / 2, 8);

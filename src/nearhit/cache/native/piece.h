@@ -52,15 +52,13 @@ INLINE Floats levels_at(const char *levels, int i, const int bits) {
     return as_floats(bits == 8 ? of_chars(levels + LANES * i) : of_shorts(levels + 2 * LANES * i));
 }
 
-INLINE void pack_levels(const Ints *levels, Words *words, const int bits) {
-    UNROLLED for (int w = 0; w < VECTORS * bits / 32; w++) words[w] = packed(levels + 32 / bits * w, bits);
-}
-
 /* Keeps the nearest integer to each value times `inverse`. */
 INLINE void narrow(const Floats *values, float inverse, Words *words, const int bits) {
-    Ints levels[VECTORS];
-    EACH_VECTOR levels[i] = nearest(values[i] * inverse);
-    pack_levels(levels, words, bits);
+    UNROLLED for (int w = 0; w < VECTORS * bits / 32; w++) {
+        Ints levels[4];
+        UNROLLED for (int k = 0; k < 32 / bits; k++) levels[k] = nearest(values[w * 32 / bits + k] * inverse);
+        words[w] = packed(levels, bits);
+    }
 }
 
 INLINE float inverse_of(float unit) { return unit > 1e-35f ? 1 / unit : 0; }

@@ -126,9 +126,9 @@ INLINE uint8_t *write_piece(uint8_t *to, const char *codes, const char *above, i
     return write_unary(to + low * PLANE, rests);
 }
 
-/* `find_ones` lists the `places` of the first PIECE ones, modulo 256. It returns the bytes that they take, or 0. */
+/* `list_ones` lists the `places` of the first PIECE ones or more, modulo 256, and counts them. */
 #if LANES == 16
-INLINE size_t find_ones(const uint8_t *from, uint8_t *places) {
+INLINE size_t list_ones(const uint8_t *from, uint8_t *places) {
     Bytes next = (Bytes)((Longs){0, 1, 2, 3, 4, 5, 6, 7} * 0x0808080808080808u + 0x0706050403020100u);
     size_t found = 0;
     UNROLLED for (int w = 0; w < MOST_UNARY / 8; w++, next += 64) {
@@ -136,26 +136,27 @@ INLINE size_t find_ones(const uint8_t *from, uint8_t *places) {
         *(Bytes *)(places + found) = (Bytes)_mm512_maskz_compress_epi8(ones, (Register)next);
         found += __builtin_popcountll(ones);
     }
-    return RARELY(found < PIECE) ? 0 : (PIECE + 7 + (uint8_t)(places[PIECE - 1] - (PIECE - 1))) / 8;
+    return found;
 }
 #else
-typedef uint8_t Eight __attribute__((vector_size(8), aligned(1), may_alias));
-static Eight places_of_ones[256];
-static uint8_t ones_in[256];
+static uint64_t places_of_ones[256], ones_in[256];
 
-__attribute__((constructor)) static void list_ones(void) {
+__attribute__((constructor)) static void make_tables(void) {
     for (int byte = 0; byte < 256; byte++)
-        for (int bit = 0; bit < 8; bit++)
-            if (byte >> bit & 1) places_of_ones[byte][ones_in[byte]++] = bit;
+        for (uint64_t bit = 0; bit < 8; bit++)
+            if (byte >> bit & 1) places_of_ones[byte] |= bit << 8 * ones_in[byte]++;
 }
 
-INLINE size_t find_ones(const uint8_t *from, uint8_t *places) {
-    size_t found = 0, taken = 0;
-    for (Eight passed = {0}; found < PIECE && taken < MOST_UNARY; passed += 8) {
-        const size_t byte = from[taken++];
-        *(Eight *)(places + found) = places_of_ones[byte] + passed, found += ones_in[byte];
+INLINE size_t list_ones(const uint8_t *from, uint8_t *places) {
+    size_t found = 0;
+    UNROLLED for (int w = 0; w < MOST_UNARY / 8; w++) {
+        if (w > 3 && found >= PIECE) break; /* most pieces take four words or five */
+        UNROLLED for (int i = 8 * w; i < 8 * w + 8; i++) {
+            const size_t byte = from[i];
+            *(Long *)(places + found) = places_of_ones[byte] + 0x0101010101010101u * (uint8_t)(8 * i), found += ones_in[byte];
+        }
     }
-    return found < PIECE ? 0 : taken;
+    return found;
 }
 #endif
 
@@ -178,8 +179,8 @@ INLINE const uint8_t *read_piece(const uint8_t *from, char *codes, const char *a
     }
     _Alignas(64) uint8_t room[64 + 8 * MOST_UNARY], *places = room + 64;
     places[-1] = -1;
-    const size_t unary = low < (uint32_t)bits ? find_ones(from + low * PLANE, places) : 0;
-    if (RARELY(!unary)) return NULL;
+    if (RARELY(low >= (uint32_t)bits || list_ones(from + low * PLANE, places) < PIECE)) return NULL;
+    const size_t unary = (PIECE + 7 + (uint8_t)(places[PIECE - 1] - (PIECE - 1))) / 8;
 
     Pairs lows[2][BLOCKS] = {{{0}}};
     uint32_t bit = 0;

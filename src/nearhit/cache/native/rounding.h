@@ -70,65 +70,104 @@ INLINE float factor(const Coder *c, Where at, int which) {
     return shortened(((const float *)c->views[FACTORS].buf)[TREND_FACTORS * at.place + which]);
 }
 
-/* What both ends do: the `values` are the guess and the `counts`, and the trend learns from those. */
-INLINE void follow(const Coder *c, Where at, Floats *values, const Floats *counts, float unit, char *kept,
-                   const Floats *trend, float old_unit) {
-    if (!kept) {
-        EACH_VECTOR values[i] = counts[i] * unit;
-        return;
-    }
-    const float guess = factor(c, at, TO_GUESS) * old_unit, lasting = factor(c, at, TO_KEEP) * old_unit;
-    const float learned = shortened(factor(c, at, TO_LEARN) * unit);
-    Floats next[VECTORS];
-    Words made[VECTORS / 4];
-    EACH_VECTOR values[i] = trend[i] * guess + counts[i] * unit, next[i] = trend[i] * lasting + counts[i] * learned;
-    const float new_unit = raised(furthest(peaks(next)) * (1 / 127.0f), 0x7FFFFF); /* a power of two */
-    narrow(next, new_unit ? of_bits(0x7F000000 - magnitude(new_unit)) : 0, made, 8);
-    seal(&c->trend, at, kept, made, &new_unit, TREND);
+/* One piece's trend, as it was and as it will be. */
+typedef struct {
+    char *kept;      /* NULL if the codes have none */
+    const char *old; /* its bytes, or zeros */
+    float guess, lasting, learned;
+    Floats top;
+} Trend;
+
+INLINE Trend trend_at(const Coder *c, Where at, int is_used, const int learns) {
+    if (!learns) return (Trend){NULL, no_trend};
+    char *kept = piece_of(c, &c->trend, at);
+    const char *old = is_used ? to_build_on(&c->trend, at, kept, TREND) : no_trend;
+    const float unit = *units_of(old, TREND);
+    return (Trend){kept, old, factor(c, at, TO_GUESS) * unit, factor(c, at, TO_KEEP) * unit};
 }
 
-INLINE char *trend_at(const Coder *c, Where at) { return c->trend.bits ? piece_of(c, &c->trend, at) : NULL; }
+INLINE void learn_in_units_of(Trend *t, const Coder *c, Where at, float unit, const int learns) {
+    if (learns) t->learned = shortened(factor(c, at, TO_LEARN) * unit);
+}
+
+/* What both ends do: a value is the guess and its `count`, and the trend learns from that. Each
+ * vector is finished before the next, since AVX2's registers hold no whole piece. */
+INLINE Floats follow(Trend *t, Floats level, Floats count, float unit, Floats *next, const int learns) {
+    if (!learns) return count * unit;
+    t->top = further(t->top, *next = level * t->lasting + count * t->learned);
+    return level * t->guess + count * unit;
+}
+
+INLINE void keep_trend(const Coder *c, Where at, const Trend *t, const Floats *next) {
+    Words made[VECTORS / 4];
+    const float unit = raised(furthest(t->top) * (1 / 127.0f), 0x7FFFFF); /* a power of two */
+    narrow(next, magnitude(unit) ? of_bits(0x7F000000 - magnitude(unit)) : 0, made, 8);
+    seal(&c->trend, at, t->kept, made, &unit, TREND);
+}
+
+/* False, with the `values` and the trend as they were, if they don't fit their room and don't `have_to`. */
+INLINE int encode_in_units(const Coder *c, Where at, Floats *values, Trend t, float unit, const int bits,
+                           const int learns, const int have_to) {
+    char *codes = codes_at(c, at);
+    const float inverse = have_to && !unit ? 0 : 1 / unit;
+    Floats sent[VECTORS], next[VECTORS] = {{0}};
+    Words reach = {0};
+    learn_in_units_of(&t, c, at, unit, learns);
+    UNROLLED for (int w = 0; w < VECTORS * bits / 32; w++) {
+        Ints counts[4];
+        UNROLLED for (int k = 0, i = w * 32 / bits; k < 32 / bits; k++, i++) {
+            const Floats level = levels_at(t.old, i, 8);
+            Floats missed = values[i];
+            if (learns) missed -= level * t.guess;
+            counts[k] = nearest(missed * inverse);
+            if (have_to && !isfinite(unit)) counts[k] = (Ints){0};
+            reach |= (Words)counts[k] + (1 << (bits - 1));
+            sent[i] = follow(&t, level, as_floats(counts[k]), unit, next + i, learns);
+        }
+        ((Words *)(codes + HEAD))[w] = packed(counts, bits);
+    }
+    if (!have_to && RARELY(has_any(reach, ~0u << bits))) return 0;
+    *(Short *)codes = magnitude(unit) >> 16 | STEPPED | (t.old == t.kept) * GUESSED;
+    EACH_VECTOR values[i] = sent[i];
+    if (learns) keep_trend(c, at, &t, next);
+    return 1;
+}
+
+NOT_INLINED void encode_in_larger_units(const Coder *c, Where at, Floats *values) {
+    const int learns = c->trend.bits;
+    const Trend t = trend_at(c, at, 1, learns);
+    Floats missed[VECTORS];
+    EACH_VECTOR missed[i] = values[i] - levels_at(t.old, i, 8) * t.guess;
+    const float unit = raised(largest((const Float *)missed) / ((1 << (c->bits - 1)) - 1), 0x1FFFF);
+    if (c->bits == 8) encode_in_units(c, at, values, t, unit, 8, learns, 1);
+    else encode_in_units(c, at, values, t, unit, 16, learns, 1);
+}
 
 /* A piece that doesn't fit its room gets a larger unit. One whose trend is damaged goes without. */
-INLINE void encode_stepped(const Coder *c, Where at, Floats *values, char *codes, const int bits) {
-    char *kept = trend_at(c, at);
-    const char *old = kept ? to_build_on(&c->trend, at, kept, TREND) : no_trend;
-    const float old_unit = *units_of(old, TREND), guess = kept ? factor(c, at, TO_GUESS) * old_unit : 0;
-    float unit = raised(((float *)c->views[UNITS].buf)[at.place], 0x1FFFF);
-    Floats trend[VECTORS], counts[VECTORS];
-    Ints levels[VECTORS];
-    Words reach = {0};
-    EACH_VECTOR {
-        values[i] -= (trend[i] = levels_at(old, i, 8)) * guess;
-        reach |= (Words)(levels[i] = nearest(values[i] * (1 / unit))) + (1 << (bits - 1));
-    }
-    if (RARELY(has_any(reach, ~0u << bits))) {
-        Floats missed[VECTORS];
-        EACH_VECTOR missed[i] = values[i];
-        unit = raised(largest((const Float *)missed) / ((1 << (bits - 1)) - 1), 0x1FFFF);
-        EACH_VECTOR levels[i] = nearest(values[i] * (unit ? 1 / unit : 0));
-        if (!isfinite(unit)) EACH_VECTOR levels[i] = (Ints){0};
-    }
-    *(Short *)codes = magnitude(unit) >> 16 | STEPPED | (old == kept) * GUESSED;
-    pack_levels(levels, (Words *)(codes + HEAD), bits);
-    EACH_VECTOR counts[i] = as_floats(levels[i]);
-    follow(c, at, values, counts, unit, kept, trend, old_unit);
+INLINE void encode_stepped(const Coder *c, Where at, Floats *values, const int bits, const int learns) {
+    const float unit = raised(((float *)c->views[UNITS].buf)[at.place], 0x1FFFF);
+    if (!RARELY(!encode_in_units(c, at, values, trend_at(c, at, 1, learns), unit, bits, learns, 0))) return;
+    Floats copy[VECTORS]; /* which lets the values stay in registers otherwise */
+    EACH_VECTOR copy[i] = values[i];
+    encode_in_larger_units(c, at, copy);
+    EACH_VECTOR values[i] = copy[i];
 }
 
-INLINE void decode_stepped(const Coder *c, Where at, Floats *values, const char *codes, const int bits) {
-    const uint32_t head = head_of(codes);
-    char *kept = trend_at(c, at);
-    const char *old = kept && head & GUESSED ? to_build_on(&c->trend, at, kept, TREND) : no_trend;
-    Floats trend[VECTORS], counts[VECTORS];
-    EACH_VECTOR trend[i] = levels_at(old, i, 8), counts[i] = levels_at(codes + HEAD, i, bits);
-    follow(c, at, values, counts, of_bits((head & ~(STEPPED | GUESSED)) << 16), kept, trend, *units_of(old, TREND));
+INLINE void decode_stepped(const Coder *c, Where at, Floats *values, const char *codes, const int bits, const int learns) {
+    request_later_place(c, at, bits, 0);
+    const float unit = of_bits((head_of(codes) & ~(STEPPED | GUESSED)) << 16);
+    Trend t = trend_at(c, at, head_of(codes) & GUESSED, learns);
+    Floats next[VECTORS];
+    learn_in_units_of(&t, c, at, unit, learns);
+    EACH_VECTOR values[i] = follow(&t, levels_at(t.old, i, 8), levels_at(codes + HEAD, i, bits), unit, next + i, learns);
+    if (learns) keep_trend(c, at, &t, next);
 }
 
-/* `room` is the bits of stepped codes, and 0 for any others. */
-INLINE void encode(const Coder *c, Where at, Floats *values, const int room) {
+/* Writers are made for each *kind* of codes: the bits of stepped ones, plus 1 with a trend, or else 0. */
+INLINE void encode(const Coder *c, Where at, Floats *values, const int kind) {
+    if (kind) return encode_stepped(c, at, values, kind & ~1, kind & 1);
     char *codes = codes_at(c, at);
-    if (room) encode_stepped(c, at, values, codes, room);
-    else if (c->bits == WHOLE) EACH_VECTOR ((Floats *)codes)[i] = values[i];
+    if (c->bits == WHOLE) EACH_VECTOR ((Floats *)codes)[i] = values[i];
     else encode_scaled((Float *)values, codes, c->bits);
 }
 
@@ -136,6 +175,8 @@ NOT_INLINED void decode(const Coder *c, Where at, float *values) {
     const char *codes = codes_at(c, at);
     if (c->bits == WHOLE) EACH_VECTOR ((Floats *)values)[i] = ((const Floats *)codes)[i];
     else if (!(head_of(codes) & STEPPED) || c->bits % 8) decode_scaled(values, codes, c->bits);
-    else if (c->bits == 8) decode_stepped(c, at, (Floats *)values, codes, 8);
-    else decode_stepped(c, at, (Floats *)values, codes, 16);
+    else if (c->bits == 8 && c->trend.bits) decode_stepped(c, at, (Floats *)values, codes, 8, 1);
+    else if (c->trend.bits) decode_stepped(c, at, (Floats *)values, codes, 16, 1);
+    else if (c->bits == 8) decode_stepped(c, at, (Floats *)values, codes, 8, 0);
+    else decode_stepped(c, at, (Floats *)values, codes, 16, 0);
 }
