@@ -5,8 +5,8 @@ errors shrink as it settles. A share of the faintest detail that matters keeps t
 that, however long a dense part makes the steps. The norm of the input plays no part.
 
 Errors are norms over one location, in the units of its input: the operator's norm counts as 1.
-`journal/decisions/reuse/one-low-limit.md` and `decisions/iteration/stepped-codes.md` say how the
-constants were measured.
+`journal/decisions/reuse/one-low-limit.md` says how the constants were measured, and so do
+`stepped-codes.md` and `a-cheaper-codec.md` in `decisions/iteration`.
 """
 
 from dataclasses import dataclass
