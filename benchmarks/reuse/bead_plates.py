@@ -24,6 +24,7 @@ from benchmarks.reuse.one_node import one_node
 from benchmarks.reuse.trials import Case, Outcome, Trial, on_each_core
 from nearhit.cache.policy.gates import DEFAULT_TOLERANCE
 from nearhit.engine.error_limits import CLOSING_ITERATIONS
+from nearhit.engine.settling import MOST_TO_SETTLE
 from nearhit.scans.volumes.drift import CONTRAST_LIMIT
 
 KINDS = {
@@ -35,7 +36,7 @@ KINDS = {
     "large": {"size": 512, "angles": 256, "slices": 128},
     "huge": {"size": 1024, "angles": 384, "slices": 256},
 }
-ROUTES = ("whole", "rounded", "incremental", "offloaded", "forgetful", "resumed", "ended")
+ROUTES = ("whole", "rounded", "incremental", "offloaded", "forgetful", "resumed", "ended", "auto")
 _USUAL_COUNTS = ("small=400", "deep=120", "cube=60")
 _CONTRAST = 3e-4
 _RESUMED_AFTER = (23, 50)  # iterations
@@ -55,15 +56,15 @@ def solve_on_route(trial: Trial, route: str, cores: int = 1) -> tuple[np.ndarray
     """The cached volume, and its share of hits."""
     problem = trial.problem(auto=route in ("incremental", "forgetful"))
     banded = route in ("offloaded", "forgetful")
-    if route == "ended":
-        problem = msgspec.structs.replace(problem, iterations=80, tolerance=DEFAULT_TOLERANCE)
-    streamed = route in ("rounded", "resumed", "ended", "offloaded")
+    if planned := {"ended": 80, "auto": MOST_TO_SETTLE}.get(route):
+        problem = msgspec.structs.replace(problem, iterations=planned, tolerance=DEFAULT_TOLERANCE)
+    streamed = route in ("rounded", "resumed", "ended", "auto", "offloaded")
     with one_node(problem, trial.survey, trial.data_term, streamed, None, cores, banded) as engine:
 
         def disturb(iteration: int) -> None:
             if route == "resumed" and iteration in _RESUMED_AFTER:
                 engine.stop()
-            if route == "ended" and iteration == trial.case.iterations - CLOSING_ITERATIONS:
+            if planned and iteration == trial.case.iterations - CLOSING_ITERATIONS:
                 engine.set_length(0)
 
         hits = engine.run(disturb).hit_rate

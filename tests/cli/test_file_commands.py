@@ -130,7 +130,8 @@ def test_a_sweep_stands_side_by_side_and_the_sample_comes_before_the_cache(tmp_p
     titles = "TV weight 0.5", "TV weight 2", "Depth profile", "Each view's residual", "Reuse"
     assert sorted(titles, key=page.text.index) == list(titles)
     captions = [image["alt"] for image in page.images]
-    assert captions[:4] == captions[4:8]
+    assert [each.split()[0] for each in captions[:2]] == ["misfit"] * 2
+    assert captions[2:6] == captions[6:10]
     assert "misfit at TV weight 0.5" in page.text
     assert "residual at TV weight 0.5" in page.text
 

@@ -11,6 +11,7 @@ from benchmarks.reuse.one_node import one_node
 from benchmarks.reuse.trials import Case, Trial
 from benchmarks.reuse.worst_spots import worst_spots
 from nearhit.engine.error_limits import CLOSING_ITERATIONS
+from nearhit.engine.settling import MOST_TO_SETTLE
 from tests.engine.team import on_team
 
 pytestmark = pytest.mark.usefixtures("one_blas_thread")
@@ -62,3 +63,39 @@ def test_a_team_ends_at_the_exact_volume(way, planned, at, asked, made):
     exact = trial.solve_all([1.0])[0][0]
     assert len(tally.change) == made
     assert np.linalg.norm(volume - exact) < 0.002 * np.linalg.norm(exact)
+
+
+SETTLING = {"iterations": MOST_TO_SETTLE, "settles": True}
+
+
+def test_a_solve_that_settles_keeps_faint_features_at_the_worst_spots():
+    case = replace(plate("small", 2045), contrast=0)
+    made = on_team(Trial(case), "streamed", 1, **SETTLING).tally.length
+    assert made < 80
+    assert worst_spots(replace(case, iterations=made), "auto").measured < 0.07
+
+
+@pytest.mark.parametrize("way", ["shared", "streamed", "offloaded"])
+def test_every_team_settles_where_the_exact_solve_does_even_if_it_resumes(way):
+    def each(engine, iteration):
+        if iteration in (25, made - 5):
+            saved, engine.problem = engine.figures(), problem
+            engine.resume(iteration, saved)
+
+    trial = Trial(Case("particles", 64))
+    problem = msgspec.structs.replace(trial.problem(), **SETTLING)
+    exact, tally = on_team(trial, "shared", 1, tolerance=None, **SETTLING)
+    made = len(tally.change)
+    assert 20 + CLOSING_ITERATIONS < made < 80
+    volumes, tally = on_team(trial, way, each=each, **SETTLING)
+    assert len(tally.change) == made
+    assert np.linalg.norm(volumes - exact) < 0.002 * np.linalg.norm(exact)
+
+
+def test_a_length_that_is_asked_for_outranks_settling():
+    def each(engine, iteration):
+        if iteration == 3:
+            engine.set_length(MOST_TO_SETTLE)
+
+    _, tally = on_team(Trial(Case("particles", 64)), "shared", 1, each, tolerance=None, **SETTLING)
+    assert len(tally.change) == MOST_TO_SETTLE

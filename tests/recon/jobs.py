@@ -7,8 +7,10 @@ import time
 import h5py
 import numpy as np
 
+from nearhit.jobs.records import JobRecords
 from nearhit.lamino.simulation.scan import Simulation, Simulator
 from nearhit.lamino.simulation.scan_file import write_scan
+from nearhit.state.ledger import list_jobs
 
 TILT = 20.0
 
@@ -45,3 +47,11 @@ def wait_for(condition, what, seconds=120):
         assert time.monotonic() < deadline, f"waited {seconds} s for {what}"
         time.sleep(0.01)
     return result
+
+
+def reached(cluster, iteration):
+    """The id of the only job, once it is held in the iteration after this one."""
+    [job] = wait_for(lambda: list_jobs(cluster.registry), "the job")
+    posted = JobRecords(cluster.registry, job).progress
+    wait_for(lambda: (p := posted.peek()) and p.iteration >= iteration, f"iteration {iteration}")
+    return job

@@ -9,17 +9,19 @@ from nearhit.checks.outline import ask_for_outline, check_outline
 from nearhit.engine.error_limits import check_tv_weights, tolerance_for
 from nearhit.engine.payoff import Route, chosen
 from nearhit.engine.problem import Problem
+from nearhit.engine.settling import MOST_TO_SETTLE
 from nearhit.errors import NearhitError
 from nearhit.lamino.solver.grid import solved_geometry
-from nearhit.lamino.solver.survey import Survey
-from nearhit.recon.job.options import MOST_BLUR, MOST_ITERATIONS, cache_mode
+from nearhit.lamino.solver.survey import DEFAULT_TV_WEIGHT, Survey
+from nearhit.recon.job.options import MOST_BLUR, MOST_ITERATIONS, Auto, cache_mode
+from nearhit.recon.start.held_out import choose_weight
 from nearhit.scans.sample_width import outline_of
 
 
 def make_problem(
     frames: Frames,
-    iterations: int,
-    tv_weight: float,
+    iterations: int | Auto,
+    tv_weight: float | Auto,
     weighting: float,
     allow_negative: bool,
     cache: str,
@@ -30,9 +32,12 @@ def make_problem(
     pixel_size: float | None,
 ) -> tuple[Problem, Survey]:
     """The problem, and the survey of a few of the frames from which its grid was chosen."""
-    if count("iterations", iterations) > MOST_ITERATIONS:
+    settles, is_chosen = (isinstance(x, str) and x == "auto" for x in (iterations, tv_weight))
+    most = MOST_TO_SETTLE if settles else count("iterations", iterations)
+    if most > MOST_ITERATIONS:
         raise BadArgument(f"iterations must be at most {MOST_ITERATIONS}, not {iterations}")
-    weights, weighting = (_not_negative("tv_weight", tv_weight),), number("weighting", weighting)
+    weight = DEFAULT_TV_WEIGHT if is_chosen else _not_negative("tv_weight", tv_weight)
+    weighting = number("weighting", weighting)
     tolerance = None if tolerance is None else _not_negative("tolerance", tolerance)
     if (blur := _not_negative("detector_blur", detector_blur)) > MOST_BLUR:
         raise BadArgument(f"detector_blur must be at most {MOST_BLUR:g} pixels, not {blur:g}")
@@ -46,13 +51,15 @@ def make_problem(
         )
         solved = replace(solved, outline=outline_of(sample_width, pixel_size))
         check_outline(solved.outline, found, tilt, solved.width)
-        check_tv_weights(found, weights)
+        check_tv_weights(found, [weight])
+        if is_chosen:
+            weight = choose_weight(frames.__getitem__, solved, not allow_negative)
     except NearhitError as error:
         raise BadArgument(_with_keywords(str(error))) from None
     if sample_width is None:
         ask_for_outline(found, tilt)
-    tolerance = None if mode == "off" else tolerance_for(tolerance, iterations)
-    problem = Problem(solved, weights, int(iterations), not allow_negative, tolerance)
+    tolerance = None if mode == "off" else tolerance_for(tolerance, most)
+    problem = Problem(solved, (weight,), most, not allow_negative, tolerance, settles=settles)
     return chosen(problem, found, mode == "on", Route.NEAR), found
 
 
@@ -62,7 +69,7 @@ def _with_keywords(message: str) -> str:
     return message
 
 
-def _not_negative(name: str, value: float) -> float:
-    if number(name, value) < 0:
+def _not_negative(name: str, value: object) -> float:
+    if (checked := number(name, value)) < 0:
         raise BadArgument(f"{name} must not be negative, but it is {value}")
-    return float(value)
+    return checked

@@ -38,6 +38,7 @@ from nearhit.lamino.solver.levels import Levels
 from nearhit.lamino.solver.placing import OnGrid, Place
 from nearhit.lamino.solver.survey import DEFAULT_TV_WEIGHT, DEFAULT_WEIGHTING
 from nearhit.recon.job.memory import Instrument, MemoryNeeds, form_on_one_machine
+from nearhit.recon.job.options import Auto
 from nearhit.recon.job.volume_rows import Rows
 from nearhit.scans.volumes.spec import VolumeSpec
 from nearhit.scans.volumes.writing import Block
@@ -49,8 +50,8 @@ from nearhit.stages.shifts import FOUND_DECIMALS
 def solve(
     frames: ArrayLike,
     geometry: Geometry,
-    iterations: int = 80,
-    tv_weight: float = DEFAULT_TV_WEIGHT,
+    iterations: int | Auto = 80,
+    tv_weight: float | Auto = DEFAULT_TV_WEIGHT,
     initial: ArrayLike | None = None,
     device: str = "cpu",
     *,
@@ -77,7 +78,7 @@ def solve(
 
     It takes `iterations` steps of FISTA on `|W (A x - frames)|² / 2 + weight TV(x)` with `x >= 0`,
     from zero or from the volume `initial`. `W²` is the ramp filter to the power `weighting`, and
-    TV's weight is `tv_weight` times one that follows the frames' noise.
+    TV's weight is `tv_weight` times one that follows the frames' noise. Either may be "auto".
 
     The keywords mean what `recon`'s options do, and the volume is the one that `recon` writes.
     `shifts` is an array `[view, (columns, rows)]` in place of `--shifts-file`.
@@ -124,7 +125,7 @@ def solve(
         if start is not None:
             engine.start_from(start)
         engine.run()
-        return _result(backend, fit_levels(backend, problem, backend.volumes[0]))
+        return _result(backend, fit_levels(backend, engine.problem, backend.volumes[0]))
 
 
 def _volume_shape(g: model.Geometry) -> tuple[int, int, int]:

@@ -15,7 +15,13 @@ from nearhit.cli.trials import with_trials
 from nearhit.cluster.launch import stop_signal
 from nearhit.cluster.resources import machine_cores
 from nearhit.libc import keep_freed_arrays, limit_heaps
-from nearhit.recon.job.options import CacheMode, Priority, parse_axis, parse_weights
+from nearhit.recon.job.options import (
+    CacheMode,
+    Priority,
+    parse_axis,
+    parse_iterations,
+    parse_weights,
+)
 from nearhit.scans.slab import parse_slices
 from nearhit.scans.source import ScanSource
 
@@ -120,10 +126,14 @@ def recon(
         str | None,
         _option(_SOLVER, "Start from this volume, which may be binned.", metavar="VOLUME"),
     ] = None,
-    iterations: Annotated[int, _option(_SOLVER, "How many iterations to run.")] = 80,
+    iterations: Annotated[
+        str, _option(_SOLVER, "How many to run; auto ends once the volume settles.", metavar="N")
+    ] = "80",
     tv_weight: Annotated[
         str,
-        _option(_SOLVER, "Strength of TV, scaled from the data. A,B,C makes a volume for each."),
+        _option(
+            _SOLVER, "Strength of TV, scaled from the data, or auto. A,B,C makes a volume for each."
+        ),
     ] = "1",
     weighting: Annotated[
         float | None,
@@ -231,6 +241,7 @@ def as_keywords(typed: dict[str, Any]) -> dict[str, Any]:
     """Options as `reconstruct` takes them, where the command line has text."""
     readers: dict[str, Callable[[str], object]]
     readers = {"tv_weight": parse_weights, "slices": parse_slices, "rotation_axis": parse_axis}
+    readers["iterations"] = parse_iterations
     return typed | {name: read(typed[name]) for name, read in readers.items() if name in typed}
 
 

@@ -16,6 +16,7 @@ from nearhit.engine.incremental import IncrementalSolve, stiff_planes
 from nearhit.engine.offloaded import OffloadedSolve
 from nearhit.engine.problem import Problem
 from nearhit.engine.reuse import CachedSolve
+from nearhit.engine.settling import is_settling
 from nearhit.engine.tally import Tally
 from nearhit.errors import NearhitError
 from nearhit.lamino.operators.lipschitz import is_doubtful
@@ -119,7 +120,7 @@ class Engine:
         """
         closing = CLOSING_ITERATIONS if self.tally.plans_errors else 1
         soonest = min(self.iteration - self.tally.discarded + closing, self.length)
-        if (length := max(iterations, soonest)) != self.length:
+        if (length := max(iterations, soonest)) != self.length or self._may_settle:
             self._replan(length)
 
     def run(self, each: Callable[[int], object] = lambda iteration: None) -> Tally:
@@ -143,8 +144,11 @@ class Engine:
         if not np.isfinite(sums).all():
             raise NearhitError(f"the volume stopped being finite in iteration {self.iteration}")
         tally.plans_errors |= not isinstance(self.solves[0], ExactSolve)
-        tally.change.append(math.sqrt(sums[0].change / sums[0].size) if sums[0].size else 0.0)
+        change, size, *_ = np.sum(sums if self.problem.settles else sums[:1], axis=0)
+        tally.change.append(math.sqrt(change / size) if size else 0.0)
         self._check_step_size(sums, is_first=not done)
+        if self._may_settle and is_settling(tally.change[tally.discarded :]):
+            self.set_length(min(done + 1 + CLOSING_ITERATIONS, self.length))
         tally.iteration_seconds.append(time.perf_counter() - began)
         return votes
 
@@ -173,6 +177,11 @@ class Engine:
     def hit_rate(self) -> float:
         """Of this engine's own lookups."""
         return self._count(Tally(), self._counted).hit_rate
+
+    @property
+    def _may_settle(self) -> bool:
+        """Not once its length has been set, by a user or by itself."""
+        return self.problem.settles and not self.tally.length
 
     def _replan(self, length: int) -> None:
         """The solves have planned their next steps for the old end, so they are made anew."""

@@ -17,6 +17,8 @@ class Problem(msgspec.Struct, frozen=True):
     """None for the exact solve."""
     cache_must_pay: bool = False
     """Whether the solve does without hits where they cost more than they save. See `payoff`."""
+    settles: bool = False
+    """Whether the solve ends before its `iterations` if the volume has settled. See `settling`."""
 
     @property
     def direct(self) -> bool:

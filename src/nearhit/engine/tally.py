@@ -16,7 +16,10 @@ class Tally(msgspec.Struct):
     late: int = 0
     bypassed: int = 0
     change: list[float] = []
-    """For each iteration, the size of its step relative to the volume (first TV weight)."""
+    """For each iteration, the size of its step relative to the volume (first TV weight).
+
+    Under `--iterations auto` it is that of all weights together.
+    """
     iteration_seconds: list[float] = []
     hits: list[str] = []
     """For each iteration, one character for each plane: 1 for a hit (first TV weight)."""

@@ -37,6 +37,7 @@ _SAME_SIZE = 1e-3
 _OF_THE_WHOLE = ("out", "report", "save_format", *STORAGE)
 _SHARED_PARAMETERS = ("release", "lamino_angle", "iterations", "tv_weight", "binning")
 _RELATIVE = ("relative_densities", "mean_density_estimated")
+_CHOSEN = ("iterations", "tv_weight")  # by each tile, if they are `auto`
 
 
 def reconstruct_mosaic(
@@ -196,11 +197,12 @@ class Mosaic:
         return np.array(widths), self._spec.pixel_size
 
     def _spec_for(self, tiles: list[Tile], corners: np.ndarray, shape: np.ndarray) -> VolumeSpec:
-        first = tiles[0].volume.parameters
+        first, options = tiles[0].volume.parameters, self._options
         places = dict(sorted(zip((tile.name for tile in tiles), corners.tolist(), strict=True)))
         made_of = sorted(tile.volume.run or "" for tile in tiles), places
         parameters = {name: first[name] for name in _SHARED_PARAMETERS if name in first}
         parameters |= {n: True for n in _RELATIVE for tile in tiles if n in tile.volume.parameters}
+        parameters |= {name: "auto" for name in _CHOSEN if "auto" in str(getattr(options, name))}
         parameters |= (storage := storage_of(asdict(self._options)))
         parameters["job"] = xxhash.xxh3_64_hexdigest(msgspec.json.encode((made_of, storage)))
         parameters |= {"slices": int(shape[0]), "mosaic": places}

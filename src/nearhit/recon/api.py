@@ -261,7 +261,7 @@ def _plain(name: str, value: Any) -> Any:
         value = value.tolist()
     if isinstance(value, list | tuple):
         return [each.tolist() if hasattr(each, "tolist") else each for each in value]
-    if name == "tv_weight" and isinstance(value, int | float):
+    if name == "tv_weight" and (isinstance(value, int | float) or value == "auto"):
         return (value,)
     if name in SIZE_OPTIONS and isinstance(value, str):
         return parse_size(value)

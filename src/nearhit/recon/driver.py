@@ -75,7 +75,7 @@ class _Command:
         self._laps.end("imports")
         check_report(source, options)
         found_shifts.check_place(source, options)
-        stalls = StallWatch(source.path, options.out, options.iterations, watcher)
+        stalls = StallWatch(source.path, options.out, options.most_iterations, watcher)
         self._stalls = stack.enter_context(stalls)
         self._scan = stack.enter_context(open_any(source))
         self._stamp = ScanStamp(self._scan)
@@ -157,7 +157,7 @@ class _Command:
         )
 
     def _show(self, notice: str) -> None:
-        self._watcher(Progress(self._run.job, self._options.iterations, notice=notice))
+        self._watcher(Progress(self._run.job, self._options.most_iterations, notice=notice))
 
     def _tell(self, notice: str) -> None:
         """Now, and in the report."""

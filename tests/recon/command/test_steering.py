@@ -17,9 +17,8 @@ from nearhit.cluster.handle import Cluster
 from nearhit.cluster.launch import local
 from nearhit.jobs.records import JobRecords, Progress
 from nearhit.scans.volumes.reading import open_volume
-from nearhit.state.ledger import list_jobs
 from tests.jobs.mixing import Spec
-from tests.recon.jobs import TILT, command, distance, read, start_recon, wait_for
+from tests.recon.jobs import TILT, command, distance, reached, read, start_recon, wait_for
 
 OPTIONS = {"lamino_angle": TILT, "slices": 16, "no_cache": True}
 
@@ -29,14 +28,6 @@ def cluster(tmp_path, gate):
     with local.private(tmp_path / "cluster", 3) as cluster:
         cluster_folder.mark_standing(cluster.folder)
         yield cluster
-
-
-def reached(cluster, iteration):
-    """The id of the only job, once it is held in the iteration after this one."""
-    [job] = wait_for(lambda: list_jobs(cluster.registry), "the job")
-    posted = JobRecords(cluster.registry, job).progress
-    wait_for(lambda: (p := posted.peek()) and p.iteration >= iteration, f"iteration {iteration}")
-    return job
 
 
 @contextmanager

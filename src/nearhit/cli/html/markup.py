@@ -19,6 +19,8 @@ h3 { font-size: 1rem; margin-bottom: .4rem }
 figure { margin: 0 } figure img { width: 100%; display: block }
 .slices img, .cut img { image-rendering: pixelated; max-height: 30rem; object-fit: contain;
                         object-position: left }
+.details { display: flex; flex-wrap: wrap; gap: 0 1rem }
+.details img { width: 256px; image-rendering: pixelated }
 .cut { margin-top: 1rem } figcaption, .aside { color: #55606b; font-size: .9rem }
 .notice { background: #fff4d6; padding: .6rem 1rem; border-radius: .4rem }
 table { border-collapse: collapse; width: 100% }

@@ -8,7 +8,7 @@ from pathlib import Path
 from nearhit.cli.html import figures
 from nearhit.cli.html.markup import Html, document, figure, pair, row_of_cards, section, table, tag
 from nearhit.cli.html.phases import PHASES
-from nearhit.cli.html.sample import CUTS, Sample, find_own, look_at
+from nearhit.cli.html.sample import CUTS, Sample, find_own, look_at, name_of
 from nearhit.errors import NearhitError
 from nearhit.recon.job.run_report import RunReport
 
@@ -32,6 +32,7 @@ def render(run: RunReport, folder: Path) -> str:
             for why in dict.fromkeys(run.doubts.values())
         ),
         *(tag("p", notice, class_="notice") for notice in run.notices),
+        *((_weights(run, samples),) if _is_sweep(run, samples) else ()),
         section("Slices", *missing, *_slices(samples)),
         *((_depth(list(samples.values())),) if samples else ()),
         *((_views(run),) if run.residuals else ()),
@@ -54,20 +55,37 @@ def _cards(run: RunReport) -> Html:
 
 
 def _first_weight(run: RunReport) -> str:
-    """Of a sweep, only that one's fit is measured."""
-    weight = run.parameters.get("tv_weight")
-    return f" at TV weight {weight}".removesuffix(".0") if len(run.volumes) > 1 else ""
+    return f" at {name_of(run.parameters.get('tv_weight'))}" if len(run.volumes) > 1 else ""
+
+
+def _is_sweep(run: RunReport, samples: dict[str, Sample]) -> bool:
+    return len(run.misfits) > 1 or len({each.name for each in samples.values()}) > 1
+
+
+def _weights(run: RunReport, samples: dict[str, Sample]) -> Html:
+    """Each weight's misfit, and the same detail of its volume in one grey scale."""
+    misfits = {name_of(weight): f"misfit {misfit:.4g}" for weight, misfit in run.misfits}
+    details, parts = {each.name: each.detail for each in samples.values()}, []
+    scale = figures.grey_scale(details.values()) if details else (0, 1)
+    for name in misfits | details:
+        caption = misfits.get(name, "misfit not measured")
+        shown = figure(figures.grey(details[name], *scale), caption) if name in details else caption
+        parts.append(tag("div", tag("h3", name), shown))
+    note = "".join(f"The details show {each.detail_place}. " for each in [*samples.values()][:1])
+    note += "A weaker weight always fits better, since it also fits the noise."
+    return section(
+        "TV weights", tag("p", note, class_="aside"), tag("div", *parts, class_="details")
+    )
 
 
 def _look_at_volumes(run: RunReport, folder: Path) -> tuple[dict[str, Sample], list[Html]]:
     """The same parts of each volume, by its path, and a notice for each that can't be read."""
     samples: dict[str, Sample] = {}
-    missing, on_nodes, heights = [], [], None
+    missing, on_nodes = [], []
     for path in run.volumes:
         try:
             with find_own(Path(path), folder, run.job) as volume:
-                samples[path] = look_at(volume, heights)
-            heights = samples[path].heights
+                samples[path] = look_at(volume, next(iter(samples.values()), None))
         except NearhitError as error:
             if _ON_A_NODE.match(path):
                 on_nodes.append(path)
@@ -91,6 +109,8 @@ def _slices(samples: dict[str, Sample]) -> list[Html]:
         if is_sweep:
             content = tag("h3", sample.name), *slices, cut, tag("p", path, class_="aside")
         else:
+            if 2 * len(sample.detail) <= len(next(iter(sample.slices.values()))):
+                slices.append(figure(figures.grey(sample.detail, *scale), sample.detail_place))
             row = tag("div", *slices, class_="row slices")
             content = tag("h3", path), row, tag("div", cut, class_="cut")
         parts.append(tag("div", *content))

@@ -54,7 +54,7 @@ def make_job(
     window = written if rows != (0, -1) and options.lamino_angle and solves_all else None
     nz, z_offset = (depth, 0) if window else written
     weighting = survey.DEFAULT_WEIGHTING if options.weighting is None else options.weighting
-    tolerance = tolerance_for(options.tolerance, options.iterations)
+    tolerance = tolerance_for(options.tolerance, options.most_iterations)
     roll = options.rotation_axis_roll
     grid, offset_scan = survey.choose_grid(
         found, scan.angles, options.lamino_angle, scan.width, axis, direct
@@ -100,10 +100,11 @@ def make_job(
     has_no_level = options.slices == "all" and options.lamino_angle and found.is_wide
     problem = Problem(
         geometry,
-        options.tv_weight,
-        options.iterations,
+        options.weights,
+        options.most_iterations,
         not (options.allow_negative or has_no_level or is_relative),
         None if options.no_cache else tolerance,
+        settles=options.iterations == "auto",
     )
     if direct:
         problem = Problem(geometry, (0.0,), 0, False, None)
@@ -113,6 +114,11 @@ def make_job(
             f"--out {options.out} names a folder; add a file name such as volume.h5, "
             "or pass --save-format tiff or zarr"
         )
+    chosen = ""
+    if "auto" in options.tv_weight and not direct:
+        from nearhit.recon.command.chosen_weight import with_chosen_weight  # slow to import
+
+        problem, chosen = with_chosen_weight(scan, problem, request)
     parameters = {
         "job": "",
         "release": version("nearhit"),
@@ -163,7 +169,7 @@ def make_job(
         problem=msgspec.structs.replace(problem, geometry=expected.geometry),
         volumes=expected.volumes,
         out_on_nodes=options.out_on_nodes,
-        notices=tuple(filter(None, (placed, fringes))),
+        notices=tuple(filter(None, (placed, chosen, fringes))),
         doubt="" if options.allow_negative else fringes,
         frame_noise=noise,
         fits_levels=True,

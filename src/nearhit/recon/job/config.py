@@ -19,6 +19,7 @@ from nearhit.recon.job.modes import TRIAL_OPTIONS, TrialType
 from nearhit.recon.job.options import (
     PATH_OPTIONS,
     SIZE_OPTIONS,
+    Auto,
     Options,
     parse_weights,
 )
@@ -145,7 +146,7 @@ def _kinds() -> dict[str, Any]:
     kinds |= dict.fromkeys(TRIAL_OPTIONS, float) | dict.fromkeys(SIZE_OPTIONS, str | int)
     kinds["reconstruction_type"] |= TrialType
     kinds["skip_proj"] = str | int | tuple[int, ...]
-    return kinds | {"tv_weight": float | tuple[float, ...]} | OF_MANY_SCANS
+    return kinds | {"tv_weight": float | tuple[float | Auto, ...]} | OF_MANY_SCANS
 
 
 def _each_path(name: str, value: Any, change: Callable[[str, str], str]) -> Any:

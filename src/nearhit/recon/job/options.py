@@ -7,6 +7,7 @@ from typing import Literal, cast, get_args
 
 import msgspec
 
+from nearhit.engine.settling import MOST_TO_SETTLE
 from nearhit.errors import NearhitError
 from nearhit.scans.sample_width import parse_sample_width, parse_thickness
 from nearhit.scans.slab import Slices
@@ -25,6 +26,7 @@ ONE_SCAN_OPTIONS = ("out", "report", "out_on_nodes")
 AT_ONCE = 4
 """How many small scans a batch solves at a time, by default."""
 
+Auto = Literal["auto"]
 CacheMode = Literal["auto", "on", "off"]
 Priority = Literal["low", "normal", "high"]
 
@@ -53,11 +55,20 @@ def parse_axis(text: str | None) -> float | Literal["auto"] | None:
         raise NearhitError(f"--rotation-axis takes a column or `auto`, not {text!r}") from None
 
 
-def parse_weights(text: str) -> list[float]:
+def parse_iterations(text: str) -> int | Auto:
     try:
-        return [float(weight) for weight in text.split(",")]
+        return "auto" if text == "auto" else int(text)
     except ValueError:
-        raise NearhitError(f"--tv-weight takes numbers such as 0.5,1,2, not {text!r}") from None
+        raise NearhitError(f"--iterations takes a whole number or `auto`, not {text!r}") from None
+
+
+def parse_weights(text: str) -> list[float | Auto]:
+    try:
+        return ["auto"] if text == "auto" else [float(weight) for weight in text.split(",")]
+    except ValueError:
+        raise NearhitError(
+            f"--tv-weight takes numbers such as 0.5,1,2, or `auto`, not {text!r}"
+        ) from None
 
 
 def parse_region(text: str) -> tuple[int, int, int, int]:
@@ -93,8 +104,8 @@ class Options(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=T
     region: str | None = None
     approximate_region: bool = False
     initial: str | None = None
-    iterations: int = 80
-    tv_weight: tuple[float, ...] = (1.0,)
+    iterations: int | Auto = 80
+    tv_weight: tuple[float | Auto, ...] = (1.0,)
     weighting: float | None = None
     allow_negative: bool = False
     align: bool = False
@@ -127,7 +138,7 @@ class Options(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=T
         if cache_mode(self.cache, self.no_cache) == "off":
             msgspec.structs.force_setattr(self, "cache", "auto")
             msgspec.structs.force_setattr(self, "no_cache", True)
-        if not 1 <= self.iterations <= MOST_ITERATIONS:
+        if not 1 <= self.most_iterations <= MOST_ITERATIONS:
             raise NearhitError(f"--iterations must be 1 to {MOST_ITERATIONS}: {self.iterations}")
         if self.region is not None:
             parse_region(self.region)
@@ -148,7 +159,9 @@ class Options(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=T
             raise NearhitError(f"--copies must be at least 2, not {self.copies}")
         if not 1 <= len(set(self.tv_weight)) == len(self.tv_weight) <= MOST_WEIGHTS:
             raise NearhitError(f"--tv-weight takes 1 to {MOST_WEIGHTS} different weights")
-        limits = [("tolerance", self.tolerance or 0), *(("tv-weight", w) for w in self.tv_weight)]
+        if "auto" in self.tv_weight and len(self.tv_weight) > 1:
+            raise NearhitError("--tv-weight takes `auto` alone, and not in a list")
+        limits = [("tolerance", self.tolerance or 0), *(("tv-weight", w) for w in self.weights)]
         for name, value in limits:
             if not 0 <= value < math.inf:
                 raise NearhitError(f"--{name} must be finite and not negative, not {value}")
@@ -181,6 +194,15 @@ class Options(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=T
                 "--thickness needs a tilted scan, without --align or --initial. Pass --slices, "
                 "with --lamino-start-row and --lamino-end-row if the sample is not centred"
             )
+
+    @property
+    def most_iterations(self) -> int:
+        return MOST_TO_SETTLE if self.iterations == "auto" else self.iterations
+
+    @property
+    def weights(self) -> tuple[float, ...]:
+        """The default stands in for a TV weight that is still to be chosen."""
+        return tuple(1.0 if weight == "auto" else weight for weight in self.tv_weight)
 
     @property
     def outputs(self) -> list[Path]:

@@ -21,6 +21,8 @@ class RunReport(Tally):
     iterations: int = 0
     misfit: float | None = None
     """An estimate of |projection of the volume - data| / |data| (first TV weight)."""
+    misfits: list[tuple[float, float]] = []
+    """Each TV weight, and its volume's misfit."""
     noise_misfit: float | None = None
     """The misfit that the scan's noise alone would give."""
     residuals: list[tuple[float, float]] = []

@@ -32,6 +32,7 @@ from nearhit.state.records import JobRecord
 from nearhit.team.mesh import Mesh
 
 _RETRY_SECONDS = 0.5
+_UNSETTLED = "--iterations auto made its most, and the volume was still changing"
 _INITIAL_DROPPED = (
     "the solve began from zeros, which fit the scan better than --initial: that volume is of "
     "another sample, geometry, filter or unit. If you lowered --iterations, solve again with all 80"
@@ -165,9 +166,11 @@ class Finishing:
             prepared.region_notice,
             prepared.initial_notice,
             _INITIAL_DROPPED * tally.initial_dropped,
+            _UNSETTLED * (prepared.problem.settles and not tally.length),
         ]
         if not self.backend.steps_on_host:
             notices.append(device_errors.notice(self.findings, self.record))
+        by_weight = zip(prepared.problem.tv_weights, measured, strict=True)
         return RunReport(
             **msgspec.structs.asdict(tally),
             job=self.job,
@@ -184,6 +187,7 @@ class Finishing:
             cache=prepared.problem.tolerance is not None,
             shifts=list(prepared.shifts),
             misfit=measured[0].misfit,
+            misfits=[(w, each.misfit) for w, each in by_weight if each.misfit is not None],
             noise_misfit=measured[0].noise_misfit,
             residuals=list(measured[0].residuals),
             parameters=dict(prepared.volumes[0].parameters),

@@ -34,9 +34,7 @@ def measure_volumes(
 ) -> list[Measured]:
     """Collective. One for each volume, but only the leader's hold anything."""
     return [
-        _measure(backend, prepared, findings, number)
-        if not prepared.problem.direct and (prepared.spec.request.checks or not number)
-        else Measured()
+        Measured() if prepared.problem.direct else _measure(backend, prepared, findings, number)
         for number in range(len(prepared.spec.volumes))
     ]
 
