@@ -59,6 +59,14 @@ def test_a_mosaic_keeps_its_finished_tiles_and_ends_with_the_sample(tiles, tmp_p
     assert "tile_0_1 with tile_0_2" in page and page.count("<img") >= 4
 
 
+def test_each_tile_may_choose_its_own_settings(tiles, tmp_path):
+    (paths, places, _), auto = tiles, {"iterations": "auto", "tv_weight": "auto"}
+    report = nearhit.reconstruct_mosaic(paths, out=tmp_path / "slab.h5", **OPTIONS | auto)
+    assert placing_error(report, places) < 0.3
+    with open_volume(report.volume) as whole, open_volume(report.tiles[0].volume) as tile:
+        assert auto.items() <= whole.parameters.items() and tile.parameters["iterations"] < 120
+
+
 @pytest.mark.parametrize(
     ("options", "cause"),
     [

@@ -3,6 +3,7 @@
 | Entry | Summary | Release | Status |
 | --- | --- | --- | --- |
 | [a-command-that-only-watches](a-command-that-only-watches.md) | What still ties a job to its command, and why the screening stays there | 0.6.0 | stands |
+| [automatic-settings](automatic-settings.md) | A solve has settled when its step has shrunk to 45% of the 20th, and the TV weight is a multiple of the one that predicts a small copy's held-out views best | 0.6.0 | stands |
 | [batch](batch.md) | A batch overlaps whole jobs, each on nodes of its own, and keeps no workers or kernels | 0.4.0 | stands |
 | [converting-stored-jobs](converting-stored-jobs.md) | An earlier release's job is converted once and judged by a table of faults on its stored fields; its scan is never examined again | 0.6.0 | stands |
 | [demo](demo.md) | A flat scan, sized to the machine | 0.2.0 | stands |

@@ -184,6 +184,12 @@ def test_a_volume_that_explains_little_of_its_scan_is_doubtful(tmp_path, flats):
     assert solve(no_checks=True).volumes == [str(tmp_path / "v.h5")]
 
 
+def test_a_strong_weight_that_nearhit_chose_is_no_excuse(tmp_path, monkeypatch):
+    monkeypatch.setattr("nearhit.recon.command.chosen_weight.choose_weight", lambda *_: 6.0)
+    solve = faint_chip(tmp_path, 30_000, fringes=100)
+    assert doubted(solve, "explains little of the scan", tv_weight="auto").path
+
+
 def test_fringes_are_doubted_by_their_light_where_the_misfit_is_not_judged(tmp_path):
     solve = faint_chip(tmp_path, 300_000, fringes=25, flats=1)
     assert doubted(lambda: solve(tv_weight=4), "brighter than the open beam.*paganin").path

@@ -72,7 +72,7 @@ def _weights(run: RunReport, samples: dict[str, Sample]) -> Html:
         shown = figure(figures.grey(details[name], *scale), caption) if name in details else caption
         parts.append(tag("div", tag("h3", name), shown))
     note = "".join(f"The details show {each.detail_place}. " for each in [*samples.values()][:1])
-    note += "A weaker weight always fits better, since it also fits the noise."
+    note += "A weaker weight tends to fit better, since it also fits the noise."
     return section(
         "TV weights", tag("p", note, class_="aside"), tag("div", *parts, class_="details")
     )

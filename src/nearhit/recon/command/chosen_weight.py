@@ -25,4 +25,5 @@ def with_chosen_weight(scan: Scan, problem: Problem, request: Request) -> tuple[
     view = partial(preparer.view, scan, chain=preparer.chain.rolled(axis, math.radians(roll)))
     weight = choose_weight(view, replace(problem.geometry, axis=axis), problem.nonnegative)
     notice = f"chose --tv-weight {weight:g}, by held-out views on a small copy of the scan"
+    notice += ". That lowers the noise, but faint features keep more contrast at 1" * (weight > 1)
     return replace(problem, tv_weights=(weight,)), notice

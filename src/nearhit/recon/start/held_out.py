@@ -25,7 +25,7 @@ from nearhit.lamino.solver.survey import survey, views_to_survey
 from nearhit.parallel import parallel_map
 
 _TRIED = (0.25, 0.5, 1.0, 2.0, 4.0)
-_LIMITS = (0.5, 6.0)
+_LIMITS = (1.0, 6.0)  # wide samples would choose less, and be worse for it
 _ITERATIONS = 30
 _HELD_OUT = slice(3, None, 6)
 _VIEWS = (12, 48, 256)  # the fewest in a scan; the fewest and the most to leave in its copy

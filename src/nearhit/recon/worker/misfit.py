@@ -14,6 +14,7 @@ from nearhit.checks.geometry.shaking import shaking_notice
 from nearhit.checks.geometry.unexplained import check_bright_detail, check_explained
 from nearhit.cluster.registry.base import RegistryUnavailable
 from nearhit.lamino.solver.misfit import Probe
+from nearhit.lamino.solver.survey import DEFAULT_TV_WEIGHT
 from nearhit.lamino.solver.view_lines import ViewLines
 from nearhit.recon.job.findings import Findings
 from nearhit.recon.job.prepared import PreparedJob
@@ -69,7 +70,9 @@ def _measure(
         return Measured(misfit, None, doubt, notice, residuals)
     noise_misfit, problem = prepared.spec.frame_noise / size, prepared.problem
     if prepared.spec.request.checks:
-        solve = problem.iterations, problem.tv_weights[number]
+        # A weight that predicts held-out views best is no excuse for a misfit, however strong.
+        is_chosen = prepared.spec.identity.options.get("tv_weight") == ["auto"]
+        solve = problem.iterations, DEFAULT_TV_WEIGHT if is_chosen else problem.tv_weights[number]
         doubt = doubt or check_explained(misfit, noise_misfit, *solve)
         if problem.nonnegative and zeros is None and not shaking:
             doubt = doubt or check_bright_detail(
