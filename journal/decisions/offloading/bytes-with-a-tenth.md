@@ -2,6 +2,7 @@
 summary: With a tenth of the state in memory an iteration moves 64 bytes a voxel exactly and 56 to 89 cached, so half of 0.5.0's time is out of reach
 status: stands
 release: 0.6.0
+replaced: Its cached solve, by [no-ledger-on-disk](no-ledger-on-disk.md)
 ---
 
 # The bytes, with a tenth of the state in memory

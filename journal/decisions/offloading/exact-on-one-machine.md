@@ -2,6 +2,7 @@
 summary: On one machine an offloaded job is exact by default, since the cache's own arrays cost more bytes than its rounding saves
 status: stands
 release: 0.6.0
+replaced: Wholly, by [no-ledger-on-disk](no-ledger-on-disk.md)
 ---
 
 # An offloaded job on one machine is exact

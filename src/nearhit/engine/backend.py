@@ -202,8 +202,8 @@ class Backend(Protocol):
     def incremental(self, solve: int, step: Step, stiff: int) -> IncrementalPasses:
         """The same, if it `has_near_planes`. The first `stiff` planes keep single precision."""
 
-    def offloaded(self, solve: int, step: Step) -> OffloadedPasses:
-        """The same, if it `steps_on_disk`."""
+    def offloaded(self, solve: int, step: Step, may_forget: bool) -> OffloadedPasses:
+        """The same, if it `steps_on_disk`. Unless it `may_forget` its losses, it carries them."""
 
     def cached(self, solve: int, step: Step) -> CachedPasses:
         """The same, with new entries."""

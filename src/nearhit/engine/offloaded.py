@@ -1,8 +1,8 @@
 """One TV weight's solve through the cache, for a state that lies on a disk.
 
 There a ledger costs more bytes than its hits save. So the solve keeps only its gradient, and adds
-to that the rounded result for each rounded step. Between machines, both ends *carry* what their
-rounding loses into the next step. One machine forgets it, and takes more bits instead: its losses
+to that the rounded result for each rounded step. Across slow links, both ends *carry* what their
+rounding loses into the next step. Otherwise it is forgotten, and the codes take more bits: losses
 add up until a *refresh* computes the gradient from the whole volume again.
 See `journal/decisions/offloading/no-ledger-on-disk.md`.
 """
@@ -16,7 +16,7 @@ from nearhit.cache.policy.rounding import WHOLE, Bits, fewest_bits, first_within
 from nearhit.cache.turns.allowance import Moment
 from nearhit.cache.turns.ledger import Momenta, repayment_of
 from nearhit.cache.turns.planner import WEAK_DAMPING, stepped_room
-from nearhit.engine import error_limits
+from nearhit.engine import error_limits, payoff
 from nearhit.engine.backend import Backend, Rounding, Step, Sums
 from nearhit.engine.density import high_density
 from nearhit.engine.incremental import EveryPlane, is_refresh
@@ -47,7 +47,8 @@ class OffloadedSolve(EveryPlane):
         step: Step,
     ) -> None:
         super().__init__((g := problem.geometry).convolved_planes)
-        self.passes = backend.offloaded(number, step)
+        may_forget = problem.cache_must_pay and payoff.gains_from_increments(problem, survey)
+        self.passes = backend.offloaded(number, step, may_forget)
         self._problem, self._survey, self._weight = problem, survey, problem.tv_weights[number]
         self._backend, self._team = backend, team
         self._allowance = error_limits.allowance(problem, survey, self._weight)

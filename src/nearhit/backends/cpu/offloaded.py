@@ -36,13 +36,14 @@ from nearhit.team.stacks import Stack
 class Offloaded:
     """`room` is the memory for streamed planes, and `stack` for stacked ones."""
 
-    def __init__(self, stepper: Stepper, room: int, stack: int) -> None:
+    def __init__(self, stepper: Stepper, room: int, stack: int, may_forget: bool) -> None:
         self._stepper, self._local, self._planes = stepper, stepper.local, stepper.planes
         self._room, self._stack, self._stream_room = room, stack, StreamRoom(room)
         declared, table = SolveArrays(self._local.geometry), self._planes.exchange.table
         local, planes = self._local, self._planes
-        self.carries = not local.store.budget.is_incremental
         self.crosses_links = planes.is_streaming and not planes.has_fast_links
+        spares_links = self.crosses_links and not local.store.budget.is_incremental
+        self.carries = spares_links or not may_forget
         self.notes = table(declared.notes, ANY_ROOM)
         self.gradient = local.allocate(declared.offloaded_gradient)
         self.lost = Table(

@@ -99,7 +99,7 @@ class HostBackend(Backend):
     def steps_on_disk(self) -> bool:
         return self.steps_on_host and self.store.is_on_disk
 
-    def offloaded(self, solve: int, step: Step) -> OffloadedPasses:
+    def offloaded(self, solve: int, step: Step, may_forget: bool) -> OffloadedPasses:
         raise NotImplementedError("only a backend that steps on the host steps on its disk")
 
     def incremental(self, solve: int, step: Step, stiff: int) -> IncrementalPasses:
