@@ -43,7 +43,7 @@ class Rig(ExitStack):
         self.volume, self.report = folder / "volume.h5", folder / "run.json"
         self.other_jobs = {f"job{n}": folder / f"job{n}.h5" for n in range(1, scenario.jobs)}
         """The volumes of the other jobs, by the names of their commands."""
-        self.length = ITERATIONS
+        self.length = ITERATIONS + scenario.more_iterations
         """The iterations that the first job's volume must have."""
         self._trap_numbers, self._gate = count(), 0
         for part in ("traps", "fired", "logs"):
@@ -146,6 +146,7 @@ class Rig(ExitStack):
         scenario = self.scenario
         words = ["recon", *self._scan_options, *outputs]
         if iterates:
+            words += ["--iterations", ITERATIONS + scenario.more_iterations]
             words += ["--tolerance", DEFAULT_TOLERANCE] if scenario.cached else ["--no-cache"]
             words += ["--save-every", scenario.save_every] if scenario.save_every else []
             words += ["--copies", scenario.copies] if scenario.copies else []
@@ -268,7 +269,7 @@ class Rig(ExitStack):
 
     def advance(self, iterations):
         self.release(iterations)
-        assert self._gate <= ITERATIONS, "the scenario is longer than its job"
+        assert self._gate <= self.length, "the scenario is longer than its job"
         self.wait(lambda: self.iteration() >= self._gate, f"iteration {self._gate}")
 
     def iteration(self):

@@ -67,6 +67,12 @@ class Scenario:
     until: str | None = None
     """A rule. Once it has been broken, the run waits for nothing more."""
 
+    @property
+    def more_iterations(self):
+        """Hits may begin so late that `flip_arenas` leaves a partition too few."""
+        names = [fault[0] for fault in self.faults]
+        return 20 * (names[-2:] == ["flip_arenas", "partition"])
+
 
 def _both(*faults):
     return [(*fault, who) for fault in faults for who in ("leader", "member")]

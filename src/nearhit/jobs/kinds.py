@@ -79,6 +79,8 @@ class Job(ABC):
     most_nodes: int
     most_iterations: int = 0
     """The longest that it may be made as it runs, or 0 if its length is fixed."""
+    closing_iterations: int = 1
+    """The most that it still makes once it is told to end."""
     outputs: tuple[str, ...] = ()
     """The paths that it writes, for the user."""
     home: str = ""

@@ -15,6 +15,7 @@ from nearhit import NearhitError
 from nearhit.cluster import cluster_folder
 from nearhit.cluster.handle import Cluster
 from nearhit.cluster.launch import local
+from nearhit.engine.error_limits import CLOSING_ITERATIONS
 from nearhit.jobs.records import JobRecords, Progress
 from nearhit.scans.volumes.reading import open_volume
 from tests.jobs.mixing import Spec
@@ -42,7 +43,7 @@ def held(gate, cluster, scan, out, iteration, **options):
 @pytest.fixture
 def impatient(monkeypatch):
     """A job that the gate holds can't answer, so its request is left for it."""
-    monkeypatch.setattr("nearhit.jobs.client.steering._Steering._await_answer", lambda _, n: n)
+    monkeypatch.setattr("nearhit.jobs.client.steering._Steering._await_answer", lambda *_: None)
 
 
 def assert_solved(scan, report, iterations):
@@ -81,19 +82,21 @@ def test_a_job_that_is_made_longer_stays_so_through_a_crash(
     assert (again.job, again.iterations) == (job, 10)
 
 
-def test_a_stopped_job_that_is_finished_ends_soon_after_its_command_returns(scan, tmp_path, gate):
+@pytest.mark.cached
+@pytest.mark.parametrize(("cache", "more"), [("off", 1), ("on", CLOSING_ITERATIONS)])
+def test_a_stopped_job_that_is_finished_ends_where_that_said(scan, tmp_path, gate, cache, more):
     out, work = tmp_path / "v.h5", tmp_path / "v.h5.work"
     with gate.shut(7):
-        process = start_recon(scan, out, "--no-cache", "--nodes", 2)
+        process = start_recon(scan, out, "--cache", cache, "--nodes", 2)
         wait_for(lambda: cluster_folder.holds_cluster(work), "the work folder")
         job = reached(Cluster.open(work), 6)
         process.terminate()
         saved = int(re.search(r"iteration (\d+) saved", process.communicate()[0])[1])
     said = subprocess.check_output(command("jobs", "finish", job), cwd=tmp_path, text=True)
-    assert said == f"job {job} ends after {saved} iterations\n"
-    report = nearhit.reconstruct(scan, out=out, **OPTIONS)
+    assert said == f"job {job} ends after {saved + more} iterations\n"
+    report = nearhit.reconstruct(scan, out=out, **OPTIONS | {"no_cache": False, "cache": cache})
     assert report.resumed_from == [saved]
-    assert_solved(scan, report, saved + 1)
+    assert_solved(scan, report, saved + more)
 
 
 @pytest.mark.cached

@@ -28,7 +28,7 @@ def finish_job(cluster: str | os.PathLike[str], job: str) -> int:
     """Have a job write its volume as soon as it can. Returns the iterations that it will make.
 
     `cluster` is a standing one, or a work folder. A cached solve first closes its errors, which
-    takes a few iterations. Those are counted only if the job is running.
+    takes a few iterations.
     """
     steering = _Steering(Cluster.open(cluster), job)
     if not steering.reached:
@@ -67,8 +67,13 @@ class _Steering:
         self._job, (self._stored, self._record) = job, _steerable(self._job_records)
         self._asked = self._job_records.length(self._record)
         progress, saved = self._progress(), self._record.saved
+        resumed = max(saved.iteration - progress.discarded, 0) if saved else 0
         self.length = self._asked.peek() or self._stored.iterations
-        self.reached = max(progress.iteration, saved.iteration if saved else 0) - progress.discarded
+        self.reached = max(progress.iteration - progress.discarded, resumed)
+        self._soonest = (
+            min(resumed + self._stored.closing_iterations, self.length) if resumed else 1
+        )
+        """Where a team that goes on from the last save can certainly end."""
 
     def set_length(self, iterations: int) -> int:
         job, most = self._job, self._stored.most_iterations
@@ -89,7 +94,7 @@ class _Steering:
         """What the team makes of it is stored too, so that a crash leaves the end where it is."""
         is_running = statuses(self._cluster).get(self._job) == "running"
         self._asked.post(iterations)
-        length = self._await_answer(iterations) if is_running else iterations
+        length = (is_running and self._await_answer(iterations)) or max(iterations, self._soonest)
         record = self._job_records.ledger.read()
         if not (record and record.run == self._record.run and record.needs_state):
             self._job_records.registry.delete(self._asked.key)
@@ -98,7 +103,7 @@ class _Steering:
         Queue(self._cluster).amend(self._job, iterations=length)
         return length
 
-    def _await_answer(self, iterations: int) -> int:
+    def _await_answer(self, iterations: int) -> int | None:
         heard, heard_at = None, awake()
         while awake() - heard_at < _SILENCE:
             if (progress := self._progress()) != heard:
@@ -109,7 +114,7 @@ class _Steering:
             if is_setting_up or progress.state == "waiting" or self._asked.peek() != iterations:
                 break
             time.sleep(_POLL)
-        return iterations
+        return None
 
     def _progress(self) -> Progress:
         return self._job_records.progress.peek() or Progress(self._job, self._stored.iterations)

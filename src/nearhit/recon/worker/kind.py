@@ -7,6 +7,7 @@ from nearhit.backends.errors import DeviceFailed
 from nearhit.backends.host.arrays import DATA_TERM, START
 from nearhit.cluster.handle import Cluster
 from nearhit.cluster.registry.base import Registry
+from nearhit.engine.error_limits import CLOSING_ITERATIONS
 from nearhit.jobs.kinds import Job, Seat, Sizing
 from nearhit.recon.job.findings import prepared_job
 from nearhit.recon.job.options import MOST_ITERATIONS
@@ -23,6 +24,7 @@ class Reconstruction(Job):
         self.spec, self.iterations, self.most_nodes = spec, spec.problem.iterations, spec.most_nodes
         self.outputs, self.home = tuple(volume.path for volume in spec.volumes), spec.home
         self.most_iterations = 0 if spec.problem.direct else MOST_ITERATIONS
+        self.closing_iterations = 1 if spec.problem.tolerance is None else CLOSING_ITERATIONS
         self.remade = () if spec.request.region and spec.request.may_zoom else (DATA_TERM, START)
 
     @classmethod
