@@ -170,8 +170,12 @@ def test_slabs_that_were_found_at_other_heights_of_the_stage_are_joined(as_tiles
     assert error_of(placing.place(tiles, motors, None, False, POOL), corners) < 0.15
 
 
-@pytest.mark.parametrize(("factor", "pairs"), [(1.0, []), (1.5, [(1, 2)])])
-def test_an_overlap_of_two_densities_is_told(as_tiles, factor, pairs):
+@pytest.mark.parametrize("factor", [1.0, 1.06, 1.5])
+def test_an_overlap_of_two_densities_is_noted_or_refused(as_tiles, factor):
     corners, sample = true_corners(motors := motors_of(1, 3)), texture()
     tiles = as_tiles([cut(sample, c) * f for c, f in zip(corners, (1, 1, factor), strict=True)])
-    assert placing.uneven(placing.place(tiles, motors, None, False, POOL).matches) == pairs
+    if is_refused := factor > 1.1:
+        with pytest.raises(NearhitError, match="over 10% where they overlap: t1 with t2"):
+            placing.place(tiles, motors, None, False, POOL)
+    matches = placing.place(tiles, motors, None, is_refused, POOL).matches
+    assert ("t1 with t2" in placing.uneven(tiles, matches, placing.NOTED_STEP)) == (factor > 1)

@@ -12,7 +12,7 @@ Tiles from another simulator showed four faults. Each came from joining tiles by
 |---|---|---|
 | Under `--thickness`, four tiles at heights of 0, 4, -3 and 7 slices were each solved well, and then "no overlaps agree" | A slab's height on the detector was taken for its height in the sample. That holds for a bent sample, but not for a raised stage | Such a pair is matched at both heights, and the better one counts |
 | A mosaic of a wide sample's phase didn't say that its densities are relative | Only five of the tiles' parameters were passed on | The labels are passed on, with a note |
-| A tile that was 1.5 times as dense as its neighbours was blended without a word | The correlation ignores level and scale | The means of each overlap are compared, and a note names the pair |
+| A tile that was 1.5 times as dense as its neighbours was blended without a word | The correlation ignores level and scale | The means of each overlap are compared. A step of 3% gets a note, and one of 10% an error |
 | A table with the beamline's paths had "no line" for a copied scan | The whole of the table's path had to fit | Otherwise a file name that only one line has will do |
 
 Relative tiles are still not levelled on one another. That needs a plane for each tile, fitted to the overlaps.

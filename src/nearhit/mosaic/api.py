@@ -36,7 +36,6 @@ _MOST_TILES, _MOST_THREADS = 4096, 16
 _SAME_SIZE = 1e-3
 _OF_THE_WHOLE = ("out", "report", "save_format", *STORAGE)
 _SHARED_PARAMETERS = ("release", "lamino_angle", "iterations", "tv_weight", "binning")
-_RELATIVE = ("relative_densities", "mean_density_estimated")
 _CHOSEN = ("iterations", "tv_weight")  # by each tile, if they are `auto`
 
 
@@ -201,8 +200,8 @@ class Mosaic:
         places = dict(sorted(zip((tile.name for tile in tiles), corners.tolist(), strict=True)))
         made_of = sorted(tile.volume.run or "" for tile in tiles), places
         parameters = {name: first[name] for name in _SHARED_PARAMETERS if name in first}
-        parameters |= {n: True for n in _RELATIVE for tile in tiles if n in tile.volume.parameters}
         parameters |= {name: "auto" for name in _CHOSEN if "auto" in str(getattr(options, name))}
+        parameters |= placing.are_relative(tiles)
         parameters |= (storage := storage_of(asdict(self._options)))
         parameters["job"] = xxhash.xxh3_64_hexdigest(msgspec.json.encode((made_of, storage)))
         parameters |= {"slices": int(shape[0]), "mosaic": places}
@@ -224,24 +223,20 @@ class Mosaic:
             )
         ]
         overlaps = []
-        for (a, b), (offset, correlation, agrees, _) in placement.matches.items():
+        for (a, b), (offset, correlation, agrees, *_) in placement.matches.items():
             misfit = float(np.linalg.norm(corners[b] - corners[a] - offset)) if agrees else None
             overlaps.append(Overlap((tiles[a].name, tiles[b].name), correlation, misfit))
         unused = ", ".join(" with ".join(each.tiles) for each in overlaps if each.misfit is None)
         notices = [f"these overlaps are plain or don't agree, and placed no tile: {unused}"] * bool(
             unused
         )
-        if any(name in spec.parameters for name in _RELATIVE):
+        if placing.are_relative(tiles):
             notices.append(
                 "the densities are relative. Each such tile has a level of its own, so contrasts "
                 "hold only within a tile"
             )
-        elif uneven := placing.uneven(placement.matches):
-            pairs = ", ".join(f"{tiles[a].name} with {tiles[b].name}" for a, b in uneven)
-            notices.append(
-                f"these tiles' densities differ by over a tenth where they overlap: {pairs}. Check "
-                "their flats, beam and slices"
-            )
+        if steps := placing.uneven(tiles, placement.matches, placing.NOTED_STEP):
+            notices.append(steps)
         return MosaicReport(
             spec.parameters["job"], spec.path, spec.shape, placement.axes, placed, overlaps,
             notices, self._seconds,

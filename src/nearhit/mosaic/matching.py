@@ -27,8 +27,9 @@ class Match(NamedTuple):
     """Of the second tile's first voxel from the first tile's, along z, y and x."""
     correlation: float
     agrees: bool
-    densities: tuple[float, float] = (0.0, 0.0)
-    """Each tile's mean in their overlap."""
+    step: float = 0.0
+    """Between their mean densities in the overlap."""
+    density: float = 0.0
 
 
 def reach(width: float) -> int:
@@ -73,20 +74,20 @@ def match(one: Tile, other: Tile, expected: np.ndarray) -> Match:
     agrees = best >= min(_ALIKE, max(_FAINT, _STANDS_OUT * spread))
     offset = expected + peak - reaches
     return Match(
-        offset + _summit(around), best, bool(agrees), _means(one, other, offset, start, size)
+        offset + _summit(around), best, bool(agrees), *_densities(one, other, offset, start, size)
     )
 
 
-def _means(
+def _densities(
     one: Tile, other: Tile, offset: np.ndarray, start: np.ndarray, size: np.ndarray
 ) -> tuple[float, float]:
-    """Of each tile, in the part of a box that both have measured."""
+    """Their mean difference and their mean size, in the part of a box that both have measured."""
     parts = (one, box_of(start, size)), (other, box_of(start - offset, size))
     shared = np.all([tile.inside(np.r_[box[1]], np.r_[box[2]]) > _RIM for tile, box in parts], 0)
-    first, second = (
-        tile.read(box).mean(0)[shared].sum() / max(shared.sum(), 1) for tile, box in parts
-    )
-    return float(first), float(second)
+    slices = np.isin(np.r_[parts[1][1][0]], range(other.shape[0]))
+    first, second = (tile.read(box)[slices][:, shared] for tile, box in parts)
+    count = max(first.size, 1)
+    return float((first - second).sum() / count), float(np.abs(first + second).sum() / count / 2)
 
 
 def _window(

@@ -23,7 +23,8 @@ MOTOR_AXES = {
 }
 """For each way in which two motors can lie, where each moves the view, in z, y and x."""
 _PAIRS_FOR_AXES = 6
-_SAME_DENSITY = 0.1  # of the densest overlap's
+NOTED_STEP, _REFUSED_STEP = 0.03, 0.1
+_RELATIVE = ("relative_densities", "mean_density_estimated")
 _CLEARLY_WORSE, _CLEARLY_FURTHER = 0.75, 2.0
 _LEAST_MISFIT, _MISFIT_BY_WIDTH = 1.0, 1 / 512
 """A pair that is further than both from the other pairs' verdict, in pixels, contradicts them."""
@@ -84,14 +85,27 @@ def place(
             f"{reach(widths[0])} pixels of where the motors put them. Check their positions, and "
             "that they are of this sample and tilt. If the overlaps are plain, pass --trust-motors"
         )
+    if not trust_motors and (steps := uneven(tiles, matches, _REFUSED_STEP)):
+        raise NearhitError(f"{steps}, or pass --trust-motors to join them as they are")
     return Placement(axes, by_motors, corners, matches)
 
 
-def uneven(matches: dict[Pair, Match]) -> list[Pair]:
-    """The pairs whose densities differ where they overlap."""
-    levels = {pair: found.densities for pair, found in matches.items() if found.agrees}
-    most = _SAME_DENSITY * np.abs([*levels.values()]).max(initial=0)
-    return [pair for pair, (one, other) in levels.items() if abs(one - other) > most]
+def are_relative(tiles: Sequence[Tile]) -> dict[str, bool]:
+    """The labels by which any tile says that its level is not measured."""
+    return {name: True for name in _RELATIVE for tile in tiles if name in tile.volume.parameters}
+
+
+def uneven(tiles: Sequence[Tile], matches: dict[Pair, Match], share: float) -> str:
+    """Words on the pairs whose densities differ by over this share of the densest overlap's."""
+    most = share * max(found.density for found in matches.values())
+    pairs = [pair for pair, found in matches.items() if found.agrees and abs(found.step) > most]
+    if not pairs or are_relative(tiles):
+        return ""
+    names = ", ".join(f"{tiles[a].name} with {tiles[b].name}" for a, b in pairs)
+    return (
+        f"these tiles' densities differ by over {share:.0%} where they overlap: {names}. Check "
+        "their flats, beam and slices"
+    )
 
 
 def _at_either_height(one: Tile, other: Tile, expected: tuple[int, ...]) -> Match:
