@@ -13,7 +13,7 @@ from pathlib import Path
 
 import numpy as np
 
-from nearhit.engine.balance import Balance, Freight, Work
+from nearhit.engine.balance import MOVING_RATE, Balance, Freight, Work
 from nearhit.engine.partition import Partition
 from nearhit.lamino.geometry import make_geometry
 
@@ -39,7 +39,7 @@ def replay(slowness, rate=3e8, rest=0.3, growth=1.3, slices=512, cores=()):
         work = PHASE_SECONDS * slow * rows, PHASE_SECONDS * slow * planes
         seconds = sum(map(max, work)) + rest * rows.max()
         transit = (2 * rest * rows).clip(1e-3)
-        return seconds, Work(*work, partition.plane_counts, transit, rate * transit)
+        return seconds, Work(*work, partition.plane_counts, transit, rate * transit / MOVING_RATE)
 
     total, moves, due = 0.0, [], None
     for iteration, slow in enumerate(slowness, 1):

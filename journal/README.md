@@ -55,7 +55,7 @@ the `release` that first held the entry and, if something has taken its place, `
 | [Bugs of commands, batches and outputs](bugs/commands/README.md) | 73 |
 | [Bugs of reading files](bugs/files/README.md) | 33 |
 | [Bugs of screening and correcting frames](bugs/screening/README.md) | 63 |
-| [Bugs of finding and checking the geometry](bugs/geometry/README.md) | 35 |
+| [Bugs of finding and checking the geometry](bugs/geometry/README.md) | 36 |
 | [Bugs of the solver and its memory](bugs/solver/README.md) | 40 |
 | [Bugs of upgrades](bugs/upgrades/README.md) | 20 |
 | [Bugs of the tests](bugs/tests/README.md) | 12 |
@@ -77,6 +77,7 @@ the `release` that first held the entry and, if something has taken its place, `
 | [paganins-filter-drew-on-cropped-rows](bugs/screening/paganins-filter-drew-on-cropped-rows.md) | A band's phase filter ends its rows where they leave the least halo |
 | [raw-phase-was-taken-for-attenuation](bugs/screening/raw-phase-was-taken-for-attenuation.md) | Phase that was wrapped, or had each view's offset and ramp, was solved as attenuation |
 | [rows-that-go-dark-are-solved-as-sample](bugs/screening/rows-that-go-dark-are-solved-as-sample.md) | Rows, columns or blocks that were dark, bright or frozen in only some frames were solved as part of the sample |
+| [a-placed-thickness-cuts-a-faint-layer](bugs/geometry/a-placed-thickness-cuts-a-faint-layer.md) | Under --thickness, a strong layer at one face pulls the slab, and a faint layer loses slices at the other |
 | [align-left-a-slow-wobble](bugs/geometry/align-left-a-slow-wobble.md) | A thin mesh is aligned again in a window with less binning; two cures for wide untilted samples failed, so each half of the views is aligned again as a check |
 | [blur-lowers-the-tilt](bugs/geometry/blur-lowers-the-tilt.md) | Behind blurring optics, a small dense sample's true tilt is stopped, and a lower one is named |
 | [rolls-and-an-axis-hid-in-the-mean-view](bugs/geometry/rolls-and-an-axis-hid-in-the-mean-view.md) | The roll is also sought in views that keep their mean, which can refute a half turn's false axis too |

@@ -8,6 +8,7 @@
 | [a-half-turn-listed-as-a-full-one](a-half-turn-listed-as-a-full-one.md) | A half turn listed as a full one, or the reverse, passed every check | 0.3.0 | fixed |
 | [a-moving-plate-or-an-opaque-part-gave-a-false-roll](a-moving-plate-or-an-opaque-part-gave-a-false-roll.md) | A plate that drifts or bobs got a false roll, and an opaque part a false axis | 0.3.0 | fixed |
 | [a-noisy-band-round-its-sample-was-stopped](a-noisy-band-round-its-sample-was-stopped.md) | A rightly centred band of rows on a noisy plate was stopped | 0.3.0 | fixed |
+| [a-placed-thickness-cuts-a-faint-layer](a-placed-thickness-cuts-a-faint-layer.md) | Under --thickness, a strong layer at one face pulls the slab, and a faint layer loses slices at the other | 0.6.0 | open |
 | [a-plate-beyond-the-frame-passed-the-checks](a-plate-beyond-the-frame-passed-the-checks.md) | A plate that met the axis above or below the frame passed the checks, and air was solved as a plate | 0.3.0 | fixed |
 | [a-roll-invented-the-corners](a-roll-invented-the-corners.md) | Under a roll, pixels that were never measured were invented and fitted as data | 0.3.0 | fixed |
 | [a-small-sample-got-a-false-roll](a-small-sample-got-a-false-roll.md) | Noise in the air beside a small sample gave a false roll over an untilted half turn | 0.3.0 | Replaced: What was still open, by [asking-about-arcs](../../decisions/geometry/asking-about-arcs.md) |

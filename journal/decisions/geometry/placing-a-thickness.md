@@ -25,6 +25,7 @@ In a later run, with beams that fade by up to 2%, 8 of the 24 were asked about t
 **Limits.**
 
 - Six of them are wide and have a plain substrate of 8 slices. No view shows on which side that is, so the slab lies 4 slices off. The structure and the density are right, and the note says so. A sample in full view shows its substrate by its outline.
+- [A faint layer can be cut](../../bugs/geometry/a-placed-thickness-cuts-a-faint-layer.md).
 - A wide sample without structure can't be placed, and the run says so.
 - `--align` is refused, since only the nodes have aligned views. So is `--initial`, whose place is checked before the scan is read.
 - The command examines the copy once more, and reads up to 512 views once or twice, on at most 8 of its own cores. On three busy cores that took 2 s for a chip of 512 columns, which it placed exactly, and 5 s for one of 2048 columns in 240 views, which it placed 2 slices of 512 off.

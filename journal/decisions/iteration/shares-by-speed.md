@@ -87,6 +87,7 @@ The hardest one's contrast changed by 0.9 to 9.4% with moves, and by 1.4 to 7.1%
 - **With the iterations' rates, the next real move lost too,** about 17 s of 293. One node was at twice the others' time in iterations 9 to 12, and recovered soon after the move. The move took 10 s, and the next iterations 6 more.
   The rule had priced it at 1.5 iterations and its bytes. It now counts three, and expects shares to stay good for 30 iterations in place of 40. Replayed on that run's own figures, it makes no move. It still gives 0.74 with two of 64 nodes lastingly slow.
   Expecting a spell to last as long again as it has, as the rule for dropping does, made no move on any real trace, and was a dozen iterations late for those two nodes.
+  A move among 256 nodes on 32 machines then took 39 s, or seven iterations. Both had reached well under half of the rate that the iterations showed, so a move is now priced at two fifths of that.
 - The first model took all time outside the work to grow with the largest share. But much of it is the cores' handling of messages, which a slow node sheds too. It refused good moves until the kernel's time in transit told the two apart.
 - Kernels are laid out for one vector width, so moving them between unlike processors gave a wrong volume. Such teams now make them again.
 

@@ -31,6 +31,8 @@ _PATIENCE = 0.25
 """The share of a move's whole cost that the old shares must have lost."""
 _MARGIN = 1.5
 _RELIEF = 0.75
+MOVING_RATE = 0.4
+"""Of a link's rate in the iterations: what a move reaches, over two connections."""
 _LEAST_TRANSIT = 1e-3  # seconds, since the kernel counts them in ticks
 
 
@@ -188,7 +190,7 @@ class Balance:
         return gain * self._usual * min(left, max(_HORIZON, self._age))
 
     def _transfer_seconds(self, counts: _Counts) -> float:
-        freight, rates = self._freight, np.median(self._rates, 0)
+        freight, rates = self._freight, MOVING_RATE * np.median(self._rates, 0)
         between = np.minimum(rates[:-1], rates[1:])
         crossing = np.abs(np.cumsum(counts.rows - self._held.rows)[:-1])
         rows = np.minimum(crossing, self._held.rows.max()) * freight.row_bytes / between
