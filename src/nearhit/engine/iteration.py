@@ -147,7 +147,8 @@ class Engine:
         change, size, *_ = np.sum(sums if self.problem.settles else sums[:1], axis=0)
         tally.change.append(math.sqrt(change / size) if size else 0.0)
         self._check_step_size(sums, is_first=not done)
-        if self._may_settle and is_settling(tally.change[tally.discarded :]):
+        changes = tally.change[tally.discarded :]
+        if self._may_settle and is_settling(changes, self.problem.geometry.offset_scan):
             self.set_length(min(done + 1 + CLOSING_ITERATIONS, self.length))
         tally.iteration_seconds.append(time.perf_counter() - began)
         return votes

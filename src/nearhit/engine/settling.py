@@ -9,9 +9,11 @@ from collections.abc import Sequence
 
 MOST_TO_SETTLE = 120
 _YARDSTICK = 20  # the iteration by which the measured frequencies have converged
+_YARDSTICK_IF_OFFSET = 30
 _SHARE = 0.45
 
 
-def is_settling(changes: Sequence[float]) -> bool:
+def is_settling(changes: Sequence[float], is_offset_scan: bool) -> bool:
     """Whether a solve with steps of these sizes needs only its closing iterations."""
-    return len(changes) > _YARDSTICK and changes[-1] <= _SHARE * changes[_YARDSTICK - 1]
+    yardstick = _YARDSTICK_IF_OFFSET if is_offset_scan else _YARDSTICK
+    return len(changes) > yardstick and changes[-1] <= _SHARE * changes[yardstick - 1]

@@ -93,3 +93,15 @@ def test_a_sweep_shows_each_misfit_beside_the_same_detail(scan, tmp_path):
     part = (tmp_path / "r.html").read_text().split("<h2>TV weights")[1].split("</section>")[0]
     assert re.findall(r"<figcaption>misfit (.*?)<", part) == [f"{closer:.4g}", f"{further:.4g}"]
     assert len(set(re.findall(r'src="(.*?)"', part))) == 2
+
+
+def test_an_offset_scan_is_not_ended_before_it_is_as_good_as_by_default():
+    simulator = Simulator(Simulation(size=96, slices=12, axis=29, sample_width=1.2, seed=5))
+    frames, truth = simulator.attenuation(), simulator.truth()
+    geometry = nearhit.Geometry(simulator.degrees, 20, frames.shape[1:], 12, 29)
+    errors = []
+    for iterations in 80, "auto":
+        volume = nearhit.solve(frames, geometry, iterations)
+        inner = slice((len(volume[0]) - 96) // 2, (len(volume[0]) + 96) // 2)
+        errors.append(np.linalg.norm((volume[:, inner, inner] - truth).std(axis=(1, 2))))
+    assert errors[1] < 1.05 * errors[0]
