@@ -190,6 +190,15 @@ def test_a_view_that_ptychography_left_flat_is_refused(tmp_path):
         prepared(tmp_path, frames)
 
 
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="it unwraps like any other")
+def test_a_view_of_smooth_nonsense_is_named(tmp_path):
+    frames = waves(lags(FITS))
+    rows, columns = np.indices(frames.shape[1:])
+    frames[50] = np.exp(3j * np.sin(rows / 5) * np.sin(columns / 7))
+    with pytest.raises(NearhitError, match="projection 50"):
+        prepared(tmp_path, frames, phase_sign="negative")
+
+
 def test_a_failed_view_can_be_skipped(tmp_path):
     views, _ = prepared(tmp_path, _with_a_failed_view(lags(FITS)), skip_proj="37")
     assert np.abs(views - np.delete(lags(FITS), 37, 0)).max() < 0.01
