@@ -93,7 +93,8 @@ Eight scans of 64 to 128 pixels, without hits. *6-norm* and *local* are as in [s
 | **2, likewise** | **3.56** | **0.58** | **3.1** |
 
 We took 3 at first, and a test of a wide sample with a light half failed. Over 16 runs with steps up to 4% apart, its local change had grown from 2.9 to 3.7. With 2 it is 3.1.
-That sample's contrast changes by 0.4 to 4.7% even when all steps after the tenth are 6 to 10 times finer, and about one run in twenty is over the test's 7% at TV weight 3. So that test can fail by chance after any change of rounding.
+That sample's contrast changes by 0.4 to 4.7% even when all steps after the tenth are 6 to 10 times finer. At TV weight 3, where only the test uses the cache, 5 of 104 runs with coarser first steps reached its 7%.
+None of 28 with the old steps did, but one reached 6%. So that test can fail by chance after a change of rounding.
 
 ## What was not built, or not kept
 
@@ -133,7 +134,7 @@ The codec's own time fell by 31%.
 
 | Goal | Measured | The limit |
 |---|---|---|
-| No faint feature over 10% off | **Met** on fresh seeds: at most 2.9% in 216 scans of six families, 2.1% at the worst spots, and 1.1% in four scans of 1024²×48. [All figures](../../../docs/performance/reuse.md#faint-features) | |
+| No faint feature over 10% off | **Met** on fresh seeds: at most 2.0% on 540 bead plates and cubes, 2.9% in 216 scans of six families, 2.1% at the worst spots, and 1.1% in four scans of 1024²×48. [All figures](../../../docs/performance/reuse.md#faint-features) | |
 | 35% of hits | 19% on the slab, and 0 to 15% on those scans | 30% of hits [move features at the worst spots](../reuse/a-budget-for-hits.md#the-limit-on-hits) by up to 40% |
-| 6% of the exact solve's bytes, which is 1.9 bits | 9.8% on the chip. The slab sent 10.6%, with its set-up and a move of rows | Every predictor above with a perfect coder would reach about 1.9 bits only in the last iterations, and 6 in the first ten. Steps 4 times as large from iteration 21 on save about 0.4 bit, by the table above, for several times the error |
+| 6% of the exact solve's bytes, which is 1.9 bits | 9.8% on the chip. The slab sent 10.6%, with its set-up and a move of rows | Every predictor above with a perfect coder would reach about 1.9 bits only in the last iterations, and 6 in the first ten. Steps 4 times as large from iteration 21 on save about 0.4 bit on those eight scans, for several times the error |
 | The slab in 100 s on 16 machines, and in 55 on 64 | See [where the time goes](where-the-time-goes.md) | FFTs and TV alone take 0.75 to 1 s an iteration on the 16, and the links' own work half as much. That is 90 to 120 s, before any codec, reading or writing |
