@@ -57,3 +57,15 @@ Cells are the median iterations, and the mean and the worst error over that of 8
 
 We took 0.45 alone. A median of 45 would cost too much: with the chosen weights, 45 iterations leave a median of 1.08 times the best error, and 1.42 on a chip at a high dose. The missing cone fills no faster.
 Thick slabs gain for longer. At 512²×128 and a weight of 2, four scans ended after 40 to 70 iterations, with 0.87 to about 1.14 times the error of 80.
+
+An offset scan's steps reach their plateau later. One of 192 columns ended after 54 iterations with 1.22 times the default's error. Offset scans now compare with the 30th step, and that one ends after 71 with 1.05.
+With that, the worst of the 18 scans has 1.07 times the error of 80 iterations at a weight of 1, and 1.09 at 2 and 4.
+
+A solve that may make 120 iterations plans its errors for those. Ended after 35 or 55, features of 300 millionths at the worst spots changed by at most 3.0% in 27 scans, against an exact solve of the same length
+(`python -m benchmarks.reuse.worst_spots --route auto --iterations 35 --size 128 --slices 32`). Hardly any plane hit in them, so this tests rounding.
+
+## On new scans
+
+[The benchmark's](../../../docs/performance/solvers.md#automatic-settings) scans had no part in the constants, but for the least weight and the offset scans' rule. Of its 17 small ones, 15 are within 5% of the best weight's error, in a median of 55 iterations.
+So the goal of 45 is missed. Larger scans take longer to settle, and the chip of 768 columns chose 2 where 4 was best.
+Most chosen weights are over 1, where the cache is [too risky](../../bugs/reuse/strong-tv-moves-faint-features.md), and where faint features lose contrast. Both are reasons why `auto` is not the default.
