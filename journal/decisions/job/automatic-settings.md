@@ -34,7 +34,10 @@ We took 1.3 times the root of the binning, and let it grow no further beyond 4, 
 The worst near those factors is tissue at a high dose, whose texture TV flattens. Its copy prefers the same weight as a chip's does.
 A wide chip of 192 columns chose 0.67 and was 9% worse than the default, so no weight is under 1. Only the scan with fringes had done best under 1.
 
-The measured tooth of TomoPy chooses 4.8. At full resolution its held-out misfit is 0.1288 at a weight of 1, 0.1225 at 2 and 0.1245 at 4.8. The rings go, and the thinnest crack is fainter.
+A plain wide plate with few inclusions chose the most, 6, and had 1.5 times the error that 2 gives: its copy's misfits at 2 and 4 differ by 0.25%. Misfits are now multiplied by their weight to the power 0.02, and the 1.3 became 1.4 to match.
+Four such plates then get 2.1 to 3.1, and the errors of the benchmark's small scans moved by at most 0.01.
+
+The measured tooth of TomoPy chooses 5. At full resolution its held-out misfit is 0.1288 at a weight of 1, 0.1225 at 2 and 0.1245 at 4.8. The rings go, and the thinnest crack is fainter.
 
 The command chooses, before it stores the job, so nothing else needs to know of `auto`. It therefore examines the axis itself, and its copy lacks the shifts of `--align` and the stripe filter.
 The checks of the misfit skip weights over 3, which would have let a scan that nothing explains pass by choosing a strong one. So they judge a chosen weight as the default.

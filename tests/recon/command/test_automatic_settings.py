@@ -11,8 +11,10 @@ import nearhit
 from nearhit import NearhitError
 from nearhit.cluster import cluster_folder
 from nearhit.cluster.handle import Cluster
+from nearhit.lamino.geometry import make_geometry
 from nearhit.lamino.simulation.scan import Simulation, Simulator
 from nearhit.recon.job.options import parse_iterations, parse_weights
+from nearhit.recon.start import held_out
 from nearhit.scans.volumes.reading import open_volume
 from tests.recon.jobs import TILT, command, distance, reached, read, start_recon, wait_for
 
@@ -105,3 +107,11 @@ def test_an_offset_scan_is_not_ended_before_it_is_as_good_as_by_default():
         inner = slice((len(volume[0]) - 96) // 2, (len(volume[0]) + 96) // 2)
         errors.append(np.linalg.norm((volume[:, inner, inner] - truth).std(axis=(1, 2))))
     assert errors[1] < 1.05 * errors[0]
+
+
+def test_of_weights_that_predict_alike_a_weak_one_is_chosen(monkeypatch):
+    """These are the misfits of a plain plate with few inclusions. 2 is best, and 6 far worse."""
+    misfits = [1.1292, 1.064, 1.0157, 1.0025, 1.0]
+    monkeypatch.setattr(held_out, "_held_out_misfits", lambda *_: misfits)
+    geometry = make_geometry(np.arange(160) * np.pi / 80, 25, 80, 128, slices=16)
+    assert 2 < held_out.choose_weight(lambda _: np.zeros((80, 128)), geometry, True) < 3

@@ -30,7 +30,10 @@ _ITERATIONS = 30
 _HELD_OUT = slice(3, None, 6)
 _VIEWS = (12, 48, 256)  # the fewest in a scan; the fewest and the most to leave in its copy
 _FEWEST_COLUMNS, _MOST_VOXELS, _MOST_THREADS = 64, 1 << 21, 8
-_GAIN, _MOST_FELT_BINNING = 1.3, 4
+_LEAN = 0.02
+"""Misfits are multiplied by their weight to this power. Where a sample is nearly plain, all strong
+weights predict alike, and the weakest of them keeps the most."""
+_GAIN, _MOST_FELT_BINNING = 1.4, 4
 """Views don't see the missing cone, where TV helps most, and binning lowers their noise. So the
 scan's best weight is the copy's, times that gain and the root of the binning."""
 
@@ -66,7 +69,8 @@ def choose_weight(view: Callable[[int], np.ndarray], g: Geometry, nonnegative: b
         frames = parallel_map(lambda i: binned_by(view(i), factor), views.tolist(), threads)
         copy, angles = np.array(frames, np.float32), np.array(g.angles)[views]
         misfits = _held_out_misfits(copy, angles, g, factor, nonnegative, threads)
-    weight = _lowest(misfits) * _GAIN * math.sqrt(min(factor, _MOST_FELT_BINNING))
+    weight = _lowest([misfit * tried**_LEAN for misfit, tried in zip(misfits, _TRIED, strict=True)])
+    weight *= _GAIN * math.sqrt(min(factor, _MOST_FELT_BINNING))
     return float(f"{np.clip(weight, *_LIMITS):.2g}")
 
 
