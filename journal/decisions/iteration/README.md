@@ -17,6 +17,7 @@
 | [incremental-gradient](incremental-gradient.md) | One machine keeps its gradient and convolves only steps, in half floats, in place of hits and a race against the clock | 0.6.0 | stands |
 | [near-misses](near-misses.md) | A miss travels as a few bits of difference | 0.1.0 | Replaced: Its routes, by [one-path](one-path.md) |
 | [on-many-machines](on-many-machines.md) | On 16 to 441 machines, send fewer bytes and drop slow machines together | 0.4.0 | stands |
+| [one-machine-against-its-roofline](one-machine-against-its-roofline.md) | One machine is 1.3 times as fast as 0.5.0 at 1024²×256 and 3.1 times on a thin slab; instructions and memory rule out 2 and 4 | 0.6.0 | stands |
 | [one-path](one-path.md) | Two routes over one table, one codec and one exchange | 0.2.0 | stands |
 | [seams](seams.md) | TV works out the seams between its tiles first, in place of copying their rims; the passes are at three quarters of the memory's roofline | 0.6.0 | stands |
 | [shares-by-speed](shares-by-speed.md) | Rows and planes follow the nodes' cores at first, and then their measured speed, by moves between two iterations | 0.6.0 | stands |

@@ -50,3 +50,9 @@ volumes 26 to 28%. The sizes for other machines have no such figures.
 The truth, filtered backprojection and the cached volume stand side by side on one grey scale, each as a layer, a detail
 and a cut across the layers. The truth alone decides which parts are shown. A fourth column is the cached volume less
 the exact one, on a scale 100 times finer.
+
+## With the incremental solve
+
+Once hits were held to a budget, the demo's `--cache on` had 9% of them and ran at 0.96 times the exact solve's speed. It now uses the defaults, so it shows
+[the incremental solve](../iteration/incremental-gradient.md). That keeps 16 planes in single precision, so the slab is now an eighth as thick as it is wide.
+[It gains](../iteration/one-machine-against-its-roofline.md) 1.09 times on 32 cores and 1.02 on four, where a busy machine can show a loss.
