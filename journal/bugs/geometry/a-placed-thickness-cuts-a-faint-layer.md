@@ -13,12 +13,14 @@ release: 0.6.0
 
 | A depth counts from | Mean | Worst | Worst of a chip, tissue or particles |
 |---|---|---|---|
-| 2% of the clearest depth | 2.1 | 12.8 | 0.3 |
-| **2% of the clearest within three steps** | 1.6 | 6.4 | 0.5 |
+| **2% of the clearest depth** | 2.1 | 12.8 | 0.3 |
+| 2% of the clearest within three steps | 1.6 | 6.4 | 0.5 |
 | 10% of that | 1.4 | 6.4 | 2.7 |
 | 20% of that | 2.2 | 7.9 | 7.9 |
+
+The second row was tried on the finder's own plates. It gained two slices at 12% of the contrast, but lost one at 20, 35 and 60%, so the first stays. Wider neighbourhoods put tissue up to 7 slices off.
 
 **What remains.** In a wide sample the strong layer's tails are as high as the faint layer itself. The guards can't stop it either, since their ghosts have 8% of the strongest layer's energy.
 The note and the manual say so. Giving `--slices` and the rows avoids it.
 
-**Test.** `test_a_faint_layer_beside_a_strong_one_stays_in_the_slab` holds the gain, and is a strict xfail for the rest.
+**Test.** `test_a_faint_layer_beside_a_strong_one_stays_in_the_slab` is a strict xfail.

@@ -36,16 +36,13 @@ def test_a_slab_off_centre_is_found_and_gets_its_density(tmp_path, lift, options
     assert mean == pytest.approx(DENSITY * (1 + grains), rel=0.03)
 
 
-@pytest.mark.parametrize(
-    "most_off",
-    [8, pytest.param(1, marks=pytest.mark.xfail(strict=True, reason="a faint face hardly shows"))],
-)
-def test_a_faint_layer_beside_a_strong_one_stays_in_the_slab(tmp_path, most_off):
+@pytest.mark.xfail(strict=True, reason="a faint layer hardly shows in the depth profile")
+def test_a_faint_layer_beside_a_strong_one_stays_in_the_slab(tmp_path):
     body = shapes(Kind.BOX, [0, 0, -6.5], [400, 400, 16], DENSITY)
     layers = balls(170, -22.5, -16.5, 1900, DENSITY), balls(170, -16.5, 9.5, 8300, 0.08 * DENSITY)
     scan = write(tmp_path / "s.h5", np.concatenate([body, *layers]), TILT, 96, 128, 64.0)
     report = solve(scan, TILT, thickness=32, iterations=1, nodes=1)
-    assert abs(report.parameters["z_offset"] + 6) <= most_off
+    assert abs(report.parameters["z_offset"] + 6) <= 1
 
 
 @pytest.mark.parametrize(

@@ -19,7 +19,7 @@ from nearhit.scans.scan import Scan
 _BY_HAND = "Pass --slices with --lamino-start-row and --lamino-end-row in place of --thickness"
 _POINTS = 512  # at which the depths are interpolated
 _BLURRED_STEPS = 6  # from one depth to the next, by which structure seems thicker than it is
-_FAINTEST_SHARE = 0.02  # of the clearest depth nearby; less may be its blur
+_FAINTEST_SHARE = 0.02  # of the clearest depth; less may be its blur
 
 
 def with_placed_slab(scan: Scan, options: Options, is_wide: bool) -> tuple[Options, str]:
@@ -62,10 +62,10 @@ def _middle(depths: Depths, thickness: int) -> float:
     """That of the structure within the slices that hold the most."""
     slices = np.linspace(depths.slices[0], depths.slices[-1], _POINTS)
     clarity = np.exp(np.interp(slices, depths.slices, np.log(depths.clarity.clip(0.1))))
+    least = max(_FAINTEST_SHARE * clarity.max(), 1)
+    weights = np.where(clarity >= least, np.sqrt(clarity), 0)
     blur = _BLURRED_STEPS * np.ptp(depths.slices) / max(len(depths.slices) - 1, 1)
     ahead = slices - slices[:, None]
-    least = _FAINTEST_SHARE * np.where(np.abs(ahead) <= blur / 2, clarity, 0).max(axis=1)
-    weights = np.where(clarity >= least.clip(1), np.sqrt(clarity), 0)
     windows = (ahead >= 0) & (ahead <= thickness + blur)
     held = slices[windows[np.argmax(windows @ weights)] & (weights > 0)]
     return float(held[0] + held[-1]) / 2
