@@ -46,7 +46,8 @@ def test_the_same_arrays_resume_an_interrupted_job(given):
     ("wrong", "words"),
     [
         ({"scan": np.zeros((4, 5))}, r"frames as \[angle, row, col\], not of the shape \(4, 5\)"),
-        ({"scan": np.zeros((3, 4, 5), complex)}, "scan must hold real numbers"),
+        ({"scan": np.zeros((3, 4, 5), str)}, "scan must hold real numbers"),
+        ({"scan": np.ones((64, 38, 64), complex)}, "need --normalised complex"),
         ({"angles": [0, 1]}, "angles must have one value for each of the 64 frames"),
         ({"angles": None}, "needs angles, or angle_step"),
         ({"flats": None}, "needs flats, or normalised"),

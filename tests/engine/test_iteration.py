@@ -146,9 +146,9 @@ def test_by_the_true_planes_no_hit_is_outside_the_tolerance(way, wrongly, monkey
 def slow_node(monkeypatch):
     answer = CodedMisses._answer
 
-    def slowly(misses, *arguments):
+    def slowly(misses, *arguments, **keywords):
         time.sleep(0.01 * (misses._local.team.rank == 1))
-        return answer(misses, *arguments)
+        return answer(misses, *arguments, **keywords)
 
     monkeypatch.setattr(CodedMisses, "_answer", slowly)
 

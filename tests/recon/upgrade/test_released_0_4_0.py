@@ -65,7 +65,7 @@ def test_a_resumed_job_loses_the_errors_of_its_earlier_cache():
 
 
 def test_a_resume_neither_screens_nor_reads_the_frames(tmp_path, monkeypatch):
-    monkeypatch.delattr(NewJob, "_make")
+    monkeypatch.delattr(NewJob, "make")
     blind = "from nearhit.recon.start.inputs import Inputs\ndel Inputs.frames"
     at_start(tmp_path, monkeypatch, blind)
     assert nearhit.reconstruct("raw/one.h5", out="weighted-out.h5", **CASES["weighted"]).saved
