@@ -4,13 +4,19 @@ import os
 import subprocess
 import time
 import urllib.request
-from contextlib import ExitStack
+from contextlib import ExitStack, suppress
 
 import psutil
 
 from nearhit.cluster.handle import Cluster
 from tests.cluster.etcd import running_etcd
 from tests.recon.jobs import command
+
+
+def _end(process):
+    with suppress(psutil.NoSuchProcess):
+        process.kill()
+        process.wait()
 
 
 class Standing(ExitStack):
@@ -29,8 +35,7 @@ class Standing(ExitStack):
         line = command("node", "--cluster", self.url, "--name", name, "--cores", 1)
         line += ["--data-dir", self.folder / name, "--memory", self._memory]
         self.agents[name] = self.spawn([*line, "--cache-memory", "32M"], name)
-        self.callback(self.agents[name].wait)
-        self.callback(self.agents[name].kill)
+        self.callback(_end, self.agents[name])
 
     def spawn(self, line, log):
         with open(self.folder / f"{log}.log", "ab") as output:

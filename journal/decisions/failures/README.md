@@ -14,3 +14,4 @@
 | [redoing-only-what-was-lost](redoing-only-what-was-lost.md) | Frames outlast an epoch and move between nodes, a later epoch takes over a draft's committed rows, and an absent etcd no longer holds up its callers | 0.6.0 | stands |
 | [silence-and-starvation](silence-and-starvation.md) | Count silence only while we could have heard | 0.1.0 | Replaced: Its pulses and probes, by [many-peers](../cluster/many-peers.md) |
 | [waiting-for-an-absent-save](waiting-for-an-absent-save.md) | Wait for a save's holders as long as solving again would take, then start again and keep the old packs | 0.4.0 | stands |
+| [what-failures-cost-now](what-failures-cost-now.md) | Each failure's cost against its target, what is left of etcd's outages, and a campaign and an hour's soak | 0.6.0 | stands |
