@@ -50,6 +50,7 @@ No roofline stops those. They are Python in one process, in many steps of under 
 | Checks on small frames take fewer threads | Screening and survey at 384: 0.54 s with 2 threads, and 0.70 with 16 |
 | All three of TV's loops request upcoming lines | Four cores: 27.2 to 25.4 ms, and exact 23.1 to 21.1. On 32: 1 to 3% |
 | A z transform requests memory while it moves lines too | Four Zen 5 cores: the inverse 7 to 12%. Zen 3: 0 to 4% |
+| Passes of 8 in the z transforms with AVX2, which had lost to passes of 4 before their butterfly was reordered. It came after the table above | Four cores: 5% at 128, 512 and 1,024 slices, and none at 256. On 32: 1 to 3%, but 5% slower at 1,024 |
 | An offset scan's four transforms along the detector are one native pass | 27 to 22 ms a plane on 32 cores, of now 89 |
 | `--align` checks strays in batches, and stops matching once a step is under 0.003 pixels | Together 13.5 to 9.4 s at 512, one run each |
 | The demo uses default settings, on a slab twice as thick | 0.96 to 1.10 times its exact solve on the old slab |

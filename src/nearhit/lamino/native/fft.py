@@ -12,7 +12,7 @@ _PRIMES = (2, 3, 5, 7)
 _PASS_COST = {2: 14, 3: 15, 4: 15, 5: 17, 6: 17, 7: 20, 8: 18, 9: 20, 10: 22, 12: 24}
 _LAST_PASS_COST = {8: 11, 16: 16}
 """Relative times for each element. The innermost pass has no twiddles."""
-_SPILL_COST = {8: 6, 9: 5, 10: 3, 12: 3}
+_SPILL_COST = {9: 5, 10: 3, 12: 3}
 """More for butterflies that AVX2's 16 registers can't hold. It has no say in a length."""
 
 
@@ -22,9 +22,7 @@ class Fft:
     def __init__(self, length: int, chunk: int = 8) -> None:
         """The first pass leaves parts whose length is a multiple of `chunk`."""
         self.length = length
-        spills: tuple[int, ...] = ()
-        if builds.operators().lanes() == 8:  # only without chunks do 8 legs crowd the cache
-            spills = tuple(radix for radix in _SPILL_COST if radix > 8 or chunk == 8)
+        spills = builds.operators().lanes() == 8
         self.radices = np.array(_plan(length, spills, chunk)[1], np.int32)
         parts = length // np.cumprod([1, *self.radices[:-2]])
         tables = [_twiddles(length, self.radices[0], 0.5), *map(_twiddles, parts, self.radices)]
@@ -46,7 +44,7 @@ class Fft:
             lengths.append(cls.next_length(lengths[-1] + 1))
 
         def cost(length: int) -> float:
-            return length**dimensions * (_PASS_COST[8] + _plan(length, (), chunk)[0])
+            return length**dimensions * (_PASS_COST[8] + _plan(length, False, chunk)[0])
 
         return cls(min(lengths, key=cost), chunk)
 
@@ -58,7 +56,7 @@ def _twiddles(length: int, radix: int, shift: float = 0.0) -> np.ndarray:
 
 @cache
 def _plan(
-    length: int, spills: tuple[int, ...], chunk: int, is_inner: bool = False
+    length: int, spills: bool, chunk: int, is_inner: bool = False
 ) -> tuple[float, tuple[int, ...]]:
     """The cost and the radices of the cheapest passes, outermost first. There are two at least."""
     if is_inner and length in _LAST_PASS_COST:
@@ -67,6 +65,6 @@ def _plan(
     for radix, cost in _PASS_COST.items():
         if length % (chunk * radix) == 0:
             rest, inner = _plan(length // radix, spills, 8, True)
-            rest += _SPILL_COST[radix] if radix in spills else 0
+            rest += _SPILL_COST.get(radix, 0) * spills
             best = (cost + rest, (radix, *inner)) if cost + rest <= best[0] else best
     return best
