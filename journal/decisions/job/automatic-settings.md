@@ -70,5 +70,5 @@ A solve that may make 120 iterations plans its errors for those. Ended after 35 
 ## On new scans
 
 [The benchmark's](../../../docs/performance/solvers.md#automatic-settings) scans had no part in the constants, but for the least weight and the offset scans' rule. Of its 17 small ones, 15 are within 5% of the best weight's error, in a median of 55 iterations.
-So the goal of 45 is missed. Larger scans take longer to settle, and the chip of 768 columns chose 2 where 4 was best.
+So the goal of 45 is missed. Larger scans take longer to settle, and the chip of 768 columns chose 2 where 4 was best. Tissue of that size chose 3 and had 1.01 times the best error after 79 iterations, against the default's 1.94; that was before the lean towards weak weights.
 Most chosen weights are over 1, where the cache is [too risky](../../bugs/reuse/strong-tv-moves-faint-features.md), and where faint features lose contrast. Both are reasons why `auto` is not the default.

@@ -9,7 +9,6 @@ import pytest
 
 import nearhit
 from nearhit import NearhitError
-from nearhit.cluster import cluster_folder
 from nearhit.cluster.handle import Cluster
 from nearhit.lamino.geometry import make_geometry
 from nearhit.lamino.simulation.scan import Simulation, Simulator
@@ -31,7 +30,7 @@ def test_a_job_resumes_with_its_weight_and_says_what_it_chose(scan, tmp_path, ga
     with gate.shut(24):
         words = "--no-cache", "--nodes", 2, "--iterations", "auto", "--tv-weight", "auto"
         process = start_recon(scan, out, *words, "--write-config", tmp_path / "v.toml")
-        wait_for(lambda: cluster_folder.holds_cluster(tmp_path / "v.h5.work"), "the work folder")
+        wait_for((tmp_path / "v.h5.work/secret").exists, "the work folder")
         reached(Cluster.open(tmp_path / "v.h5.work"), 23)
         process.terminate()
         weight = said_weight(process.communicate()[0])

@@ -88,7 +88,7 @@ def test_a_stopped_job_that_is_finished_ends_where_that_said(scan, tmp_path, gat
     out, work = tmp_path / "v.h5", tmp_path / "v.h5.work"
     with gate.shut(7):
         process = start_recon(scan, out, "--cache", cache, "--nodes", 2)
-        wait_for(lambda: cluster_folder.holds_cluster(work), "the work folder")
+        wait_for((work / "secret").exists, "the work folder")
         job = reached(Cluster.open(work), 6)
         process.terminate()
         saved = int(re.search(r"iteration (\d+) saved", process.communicate()[0])[1])
