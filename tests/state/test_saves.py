@@ -10,7 +10,7 @@ import pytest
 
 from nearhit.errors import NearhitError
 from nearhit.state.disks import peers
-from nearhit.state.disks.peers import FAN_OUT, Peers
+from nearhit.state.disks.peers import FAN_OUT, Peers, Session
 from nearhit.state.disks.service import StateService
 from nearhit.state.disks.store import runs_in
 from nearhit.state.errors import SaveDelayed
@@ -315,6 +315,25 @@ def test_a_load_asks_its_own_machine_first_and_a_late_holder_again_before_all_di
         np.testing.assert_equal(loaded, tiles)
         assert set(asked) == expected
         late |= holders
+
+
+def test_a_load_leaves_a_holder_that_answers_but_crawls(make_rig, monkeypatch):
+    rig, now, reads, read = make_rig("abc"), [0.0], [], Session.read
+    first, _, third = rig.new_epoch()
+    tiles = {"large": np.arange(3 << 20, dtype=np.int32)}
+    manifest = first.commit(1, first.secure(first.stage(1, tiles, None)), b"")
+
+    def crawling(session, *arguments, **options):
+        reads.append(session._heading[0])
+        now[0] += 10 * (reads[-1] == reads[0])
+        return read(session, *arguments, **options)
+
+    monkeypatch.setattr(loading, "_BLOCKS_A_TASK", 1000)
+    monkeypatch.setattr(loading, "awake", lambda: now[0])
+    monkeypatch.setattr(Session, "read", crawling)
+    third.load(manifest, loaded := {"large": np.zeros(3 << 20, np.int32)})
+    np.testing.assert_equal(loaded, tiles)
+    assert len(reads) > 2 and reads.count(reads[0]) == 1
 
 
 def test_links_between_other_nodes_than_the_leader_do_not_count_as_saved(make_rig):

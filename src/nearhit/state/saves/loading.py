@@ -27,7 +27,8 @@ PATIENCE = 60.0
 """How long holders that are up may fail to answer. All nodes call them at once after a failure."""
 _BLOCKS_A_TASK = 4
 _RETRY_SECONDS = 0.25
-_SLOW_SECONDS = 5.0
+_SLOW_SECONDS = 3.0
+"""A holder that takes longer over one task counts as late."""
 Result = TypeVar("Result")
 
 
@@ -74,7 +75,8 @@ class Loading:
     def _problem_of(self, task: _Task) -> str | None:
         tries = count()
         try:
-            self._patiently(lambda: self._read(task, is_first_try=not next(tries)))
+            while task.blocks:
+                self._patiently(lambda: self._read(task, is_first_try=not next(tries)))
         except StateLost as error:
             return f"{task.contents.describe()}: {error}"
         return None
@@ -91,7 +93,7 @@ class Loading:
             self._copies = self._fresh_copies(True)
 
     def _read(self, task: _Task, is_first_try: bool) -> None:
-        """Takes the blocks that it has read out of the task.
+        """Takes the blocks that it has read out of the task. It leaves a slow holder early.
 
         A late holder gets a second try before every disk of the cluster is asked.
         """
@@ -116,14 +118,13 @@ class Loading:
                         task.blocks[0], gatherer.read(task.blocks[0], buffer), to_arrays=True
                     )
                     del task.blocks[0]
+                    if asked and (seconds := awake() - began) > _SLOW_SECONDS:
+                        log.warning("a read from %s took %.0f s", asked[0], seconds)
+                        return gatherer.late.update(asked)
             finally:
                 with self._lock:
                     self._busy.subtract(asked)
                     self._late.update(gatherer.late)
-                if (seconds := awake() - began) > _SLOW_SECONDS:
-                    log.warning(
-                        "a read from %s took %.0f s; late: %s", asked, seconds, [*gatherer.late]
-                    )
 
     def _rank(self, disk: Disk) -> tuple[int, bool, bool, int]:
         node = disk.node
