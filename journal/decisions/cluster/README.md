@@ -3,7 +3,7 @@
 | Entry | Summary | Release | Status |
 | --- | --- | --- | --- |
 | [a-registry-for-a-thousand](a-registry-for-a-thousand.md) | A large roster passes from agent to agent, and workers far back in line seldom read the registry | 0.4.0 | stands |
-| [a-thousand-nodes](a-thousand-nodes.md) | The 2048³ job on 1,024 nodes of 128 machines, against 256, and with a machine lost | 0.6.0 | stands |
+| [a-thousand-nodes](a-thousand-nodes.md) | The 2048³ job is right on 1,024 nodes and survives a lost machine, once a window bounds each machine's bytes in flight | 0.6.0 | stands |
 | [admitting-jobs](admitting-jobs.md) | Jobs queue for memory and disk | 0.1.0 | stands |
 | [blocks-for-a-thousand](blocks-for-a-thousand.md) | Blocks in x would save a team of 1,000 about 25 ms of an iteration, so it keeps its rows and groups them by machine | 0.6.0 | stands |
 | [encrypted-records](encrypted-records.md) | Between machines the whole stream travels as AES-GCM records, cached results too | 0.4.0 | stands |

@@ -1,5 +1,5 @@
 ---
-summary: The 2048³ job on 1,024 nodes of 128 machines, against 256, and with a machine lost
+summary: The 2048³ job is right on 1,024 nodes and survives a lost machine, once a window bounds each machine's bytes in flight
 status: stands
 release: 0.6.0
 ---
@@ -78,3 +78,61 @@ With it, groups that are machines relay everything, and their nodes save in two 
 
 Does the window keep the queues short? Is the cube 2.5 times as fast on 1,024 nodes of one core as on 256, does a lost machine cost at most 1.25 times, and is the volume the exact solve's?
 Only 128 machines of 8 cores can say. The cluster starts as 32, and grows only if the job runs well on those.
+
+### The answer
+
+The job is right on 1,024 nodes, and survives a lost machine. **Both aims for its time are missed.** One run each, in this order, on one build and on AMD EPYC machines with AVX-512.
+
+| | 256 nodes | 1,024 | 1,024, and a machine destroyed at iteration 40 |
+|---|---|---|---|
+| Seconds | 592 | 308 | 551 |
+| To the first iteration | 57 | 49 | 63 |
+| The median iteration | 4.3 | 2.5 | 3.3 |
+| In it, the median node's work on its rows | 1.00 | 0.34 | 0.33 |
+| The slowest node's | 2.5 | 1.4 | 1.6 |
+| Time lost to the host: the median machine, and the worst | 8%, 42% | 8%, 52% | 7%, 43% |
+| Seconds in which a save ran | 368 | 124 | |
+| etcd calls and KB, for each node | 368, 104 | 74, 63 | 160, 110 |
+| A worker's peak, GiB | 3.2 | 1.2 | 1.3 |
+
+The second volume was 0.0007% from the first, and the third as far from the second. The exact cube would have taken about 100 core-hours more, and was not run.
+A 2048²×64 chip on the remaining 1,016 nodes took 77 s, and was 0.0005% from the `--no-cache` volume of one node.
+
+**The window works.** A machine's queue dropped at most 2 packets in the whole job on 256, where it had dropped 16,000 or more in eight iterations. On 1,024 the median was 2, and the most 761.
+No epoch ended for a false silence, though one agent was wrongly found dead on 256. The relays for all pieces and the fewer packs came with the window, so its gain by itself is unknown.
+
+### Why 1,024 are 1.92 times as fast, and not 2.5
+
+- **The slowest machine.** Twelve of the 128 lost over a fifth of their time to their hosts. The median node worked on its rows for 27 s in all, but each iteration's slowest for 113, and planes wait for such machines too. Two thirds of the cores were idle.
+  Two rows are the least that a node can hold, so a slow one can't be given fewer.
+- **The start** hardly falls: 22 s pass before there is a team, of which the command's screening takes 13.
+- **Owners.** The fullest has 2 planes against 5, so that part is at most 2.5 times as fast.
+
+**The ratio flatters the large team.** The run on 256 spent 39 s on one move of rows, which is now priced higher, and its iterations took up to 18 s beside saves. The medians' ratio is 1.7.
+
+### Why a lost machine costs 1.79 times, and not 1.25
+
+| Of the 243 s more | |
+|---|---|
+| The run was slower before the loss | 23 |
+| Five seconds of silence, and the election | 10 |
+| A new mesh | 7 |
+| Loading. The median node took under 4 s | 62 |
+| Iterations 16 to 40 again, beside new saves | about 95 |
+| The rest, with a third row on 16 nodes and a save nearly always running | about 45 |
+
+The aim allows 77 s. Even with every load as quick as the median, going back 25 iterations exceeds that. A save takes 25 to 48 s there and slows the iterations beside it, so saves can hardly be closer.
+We think that the aim needs a cheaper save.
+
+The log now showed why a load is slow: a holder on a busy host answers, but takes up to 21 s over one task, and so never counted as late. It now does after 3 s, and the other holder takes over.
+That has not run on real machines, and can't help where the slow holder is the only one left.
+
+### The layout's aims
+
+| Aim | On 1,024 nodes | On 1,000 |
+|---|---|---|
+| Halos are under a quarter of the bytes | By [count](blocks-for-a-thousand.md), 10% of those on links and 32% of all | 10% and 31% |
+| The busiest is within 1.15 of the mean | Rows 1.00. Planes 1.62 for a node, and 1.01 for a machine | Rows 1.46. Planes 1.58, and 1.19 |
+| The least memory falls, from 1,230 MiB on 64 to 512 nodes | 973 | 1,117 |
+
+So for single nodes they are missed. Of the 973 MiB, 410 are the processes and the halos, and 134 one thread's work on a whole plane.

@@ -50,7 +50,7 @@ most of one goes on planes and links, which blocks don't change. So they were no
 
 ## What blocks would take
 
-Four in x meet the first aim, and the second for voxels. A block is a narrow volume to the transform along z, the ledgers and the codes, if its width is whole pieces of 128 values. What must change:
+By count, four in x meet the first aim, and the second for voxels. A block is a narrow volume to the transform along z, the ledgers and the codes, if its width is whole pieces of 128 values. What must change:
 
 - TV needs two ghost columns of the trial volume, and a copy of the dual's column before the block.
 - A trip's `Layout` needs a range of columns for each node, and the key's sketch a first column.
