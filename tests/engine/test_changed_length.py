@@ -8,9 +8,10 @@ import pytest
 
 from benchmarks.reuse.bead_plates import plate
 from benchmarks.reuse.one_node import one_node
-from benchmarks.reuse.trials import Case, Trial
+from benchmarks.reuse.trials import Case, Trial, local_change
 from benchmarks.reuse.worst_spots import worst_spots
 from nearhit.engine.error_limits import CLOSING_ITERATIONS
+from nearhit.engine.payoff import ALWAYS_CACHE_VARIABLE, Route, chosen
 from nearhit.engine.settling import MOST_TO_SETTLE
 from tests.engine.team import on_team
 
@@ -23,7 +24,50 @@ def test_an_early_end_keeps_faint_features_at_the_worst_spots(iterations):
     assert worst_spots(case, "ended").measured < 0.07
 
 
-def test_so_does_a_short_incremental_solve():
+def test_an_early_end_keeps_the_solve_that_owes_debts():
+    """When they were dropped, a feature beside dense beads changed by 26%."""
+
+    def each(engine, iteration):
+        if iteration == 6:
+            solves = [*engine.solves]
+            engine.set_length(0)
+            assert engine.solves == solves and solves
+
+    for way in "streamed", "offloaded":
+        _, tally = on_team(Trial(Case("particles", 64)), way, each=each)
+        assert len(tally.change) == 6 + CLOSING_ITERATIONS
+
+
+def test_a_resume_just_before_the_end_leaves_no_larger_error():
+    """When the whole volume was rounded to 16 bits there, it was 40 millionths."""
+    case = Case("beads", 256, slices=32, angles=192, bright=30, contrast=0, dose=3e6, seed=98002)
+    trial = Trial(replace(case, iterations=24))
+    with one_node(trial.problem(), trial.survey, trial.data_term, True) as engine:
+        engine.run(lambda iteration: iteration == 23 and engine.stop())
+        volume = trial.output(engine.backend.volumes[0])
+    assert local_change(volume, trial.exact) < 12e-6
+
+
+@pytest.mark.parametrize(
+    ("changes", "exact_on"),
+    [
+        ({}, ()),
+        ({"iterations": 36}, (Route.NEAR,)),
+        ({"tv": 0.3}, (Route.NEAR,)),
+        ({"bright": 60}, (Route.NEAR,)),
+        ({"bright": 121}, (Route.NEAR, Route.LINKS)),
+    ],
+)
+def test_solves_whose_faint_features_rounding_moved_are_exact(changes, exact_on, monkeypatch):
+    monkeypatch.delenv(ALWAYS_CACHE_VARIABLE, raising=False)
+    case = Case("beads", 320, slices=64, angles=60, tilt=45, bright=20, contrast=0, dose=1.5e6)
+    trial = Trial(replace(case, **changes))
+    for route in Route.NEAR, Route.LINKS:
+        is_exact = chosen(trial.problem(), trial.survey, False, route).tolerance is None
+        assert is_exact == (route in exact_on)
+
+
+def test_a_short_incremental_solve_keeps_faint_features_at_the_worst_spots():
     """With increments to its end, a feature changed by 24%."""
     case = replace(plate("cube", 2), iterations=10, contrast=0)
     assert worst_spots(case, "incremental").measured < 0.07

@@ -106,6 +106,14 @@ def test_beginning_again_keeps_the_rows_and_a_partial_volume_is_never_published(
     np.testing.assert_array_equal(read_independently(spec)[0], VOLUME)
 
 
+def test_a_published_volume_never_passes_for_one_of_another_length(spec):
+    write(spec)
+    draft = staging.Draft(spec, "run", 2)
+    assert not staging.begin(draft, spec)
+    with pytest.raises(NearhitError, match="To get that of 121, move it away"):
+        staging.begin(draft, replace(spec, parameters=spec.parameters | {"iterations": 121}))
+
+
 def test_a_volume_is_replaced_only_when_asked_and_only_by_a_whole_one(spec):
     write(spec)
     with pytest.raises(NearhitError, match="already exists; pass --overwrite"):

@@ -33,6 +33,9 @@ CLOSING_ITERATIONS = 12
 """Errors that were made for a longer solve fade in so many."""
 _EVEN_RANGE = 20.0
 """The most that the densest shade is over the faintest in ordinary samples, such as chips."""
+_IF_UNEVEN = 0.25
+"""Beyond that range the detail falls with the cube, until it has lost this factor more than in
+proportion. See `journal/bugs/reuse/stopped-solves-dropped-their-debts.md`."""
 _SLIGHT_TILT, _WEAK_TV, _IF_UNDAMPED = math.radians(10), 0.3, 0.3
 """Under that tilt every plane is stiff, and under that weight errors hardly fade. Either leaves
 that share of the detail."""
@@ -150,8 +153,9 @@ def share_of_detail(geometry: Geometry, survey: Survey, iterations: int, tv_weig
     may_hide_a_body = shades.hidden > _LIGHTEST_BODY * shades.densest
     is_undamped = abs(geometry.tilt) < _SLIGHT_TILT or tv_weight < _WEAK_TV
     share = _length(iterations) ** 2 * (_IF_UNDAMPED if is_undamped else 1.0)
+    evenness = _EVEN_RANGE * shades.faintest / shades.densest
     return share * min(
-        _EVEN_RANGE * shades.faintest / shades.densest,
+        evenness * max(evenness**2, _IF_UNEVEN),
         float(np.interp(shades.lightest_part, _LIGHT_PARTS, _IN_LIGHT_PARTS)),
         _IN_A_HIDDEN_BODY if may_hide_a_body else 1.0,
     )

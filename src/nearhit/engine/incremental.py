@@ -11,6 +11,7 @@ import numpy as np
 
 from nearhit.engine.backend import IncrementalPasses, Sums
 from nearhit.engine.error_limits import CLOSING_ITERATIONS
+from nearhit.engine.problem import Problem
 from nearhit.engine.tally import Tally
 from nearhit.lamino.geometry import Geometry
 from nearhit.lamino.solver.momentum import momentum
@@ -18,7 +19,7 @@ from nearhit.lamino.solver.momentum import momentum
 _REFRESHES = (2, 5, 11, 22, 44)
 """After so many steps. The early ones are the longest, and leave the largest errors."""
 _LATER_REFRESHES = 40  # steps apart
-_SHORT = 60
+SHORT_SOLVE = 60
 """A solve of fewer steps ends with exact ones, since its last would leave large errors."""
 _STIFF_WAVES = 8.0
 """Planes with fewer across the slab keep single precision, since they amplify errors most."""
@@ -91,12 +92,15 @@ class IncrementalSolve(EveryPlane):
             now, last = (momentum(max(done - back, 0)) for back in (1, 2))
             self._bound = (1 + now) * self._norms[-1] + last * self._norms[0]
 
+    def replan(self, problem: Problem) -> None:
+        self._iterations = problem.iterations
+
     def drain(self) -> None:
         pass
 
 
 def is_refresh(done: int, iterations: int) -> bool:
-    if iterations < _SHORT and iterations - done <= CLOSING_ITERATIONS:
+    if iterations < SHORT_SOLVE and iterations - done <= CLOSING_ITERATIONS:
         return True
     since = done - _REFRESHES[-1]
     return done in _REFRESHES or (since > 0 and since % _LATER_REFRESHES == 0)

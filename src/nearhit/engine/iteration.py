@@ -185,11 +185,18 @@ class Engine:
         return self.problem.settles and not self.tally.length
 
     def _replan(self, length: int) -> None:
-        """The solves have planned their next steps for the old end, so they are made anew."""
-        self.stop()
+        """The solves go on, since their debts would otherwise never be repaid.
+
+        Just before the old end they have planned no further step, and are made anew.
+        """
+        if not self._is_judged or self.last_iteration - self.iteration < 2:
+            self.stop()
         tolerance = self.problem.tolerance and tolerance_for(self.problem.tolerance, length)
         self.problem = replace(self.problem, iterations=length, tolerance=tolerance)
         self.tally.length = length
+        for solve in self.solves:
+            if not isinstance(solve, ExactSolve):
+                solve.replan(self.problem)
 
     def _new_solve(self, number: int) -> Solve:
         """On planes that stay in memory, hits cost more than they save."""

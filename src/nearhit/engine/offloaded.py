@@ -57,7 +57,7 @@ class OffloadedSolve(EveryPlane):
         self._change = 0.0  # this node's, in the last step
         self._sent: list[float] = []  # the planes' root mean square, of the last two steps
         self._gain = 1.0  # how much of a step the operator has passed on
-        self._density_due, self._is_damaged = _FIRST_DENSITY, False
+        self._density, self._density_due, self._is_damaged = 0.0, _FIRST_DENSITY, False
         self._used: Rounding | None = None  # by the last step
         self._made: Rounding | None = None  # by it, for the next
 
@@ -83,10 +83,14 @@ class OffloadedSolve(EveryPlane):
             self._sent = [*self._sent[-1:], self._to_plane * math.sqrt(change)]
         if self._density_due <= done < iterations - 1:
             self._density_due = 4 * done
-            density = high_density(self._backend, self._team, self._problem.geometry)
-            self._allowance.detail = error_limits.detail_for_rounding(
-                self._problem, self._survey, self._weight, density
-            )
+            self._density = high_density(self._backend, self._team, self._problem.geometry)
+            self.replan(self._problem)
+
+    def replan(self, problem: Problem) -> None:
+        self._problem = problem
+        self._allowance.detail = error_limits.detail_for_rounding(
+            problem, self._survey, self._weight, self._density
+        )
 
     def drain(self) -> None:
         self.passes.drain()

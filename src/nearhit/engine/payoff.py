@@ -9,7 +9,7 @@ from enum import Enum, auto
 from msgspec.structs import replace
 
 from nearhit.engine import error_limits
-from nearhit.engine.incremental import stiff_planes
+from nearhit.engine.incremental import SHORT_SOLVE, stiff_planes
 from nearhit.engine.problem import Problem
 from nearhit.lamino.solver.survey import DEFAULT_TV_WEIGHT, DEFAULT_WEIGHTING, Survey
 
@@ -23,6 +23,9 @@ _MOST_STIFF = 0.5
 """The share of the planes in single precision, beyond which increments gain too little."""
 _LEAST_EVENNESS = 0.25
 """As a share of the detail. Beside dense markers, even a last bit moves the lighter parts."""
+_MOST_RANGE, _MOST_RANGE_FOR_HALVES = 28.0, 14.0
+"""The densest shade over the faintest, beyond which any rounding or half floats lose too much.
+See `journal/bugs/reuse/half-floats-beside-dense-beads.md`."""
 _USUAL_ITERATIONS = 80  # a shorter solve closes its errors with exact steps
 _WEAKEST_TV = 0.1
 _STRONGEST_TV = 0.1
@@ -68,7 +71,10 @@ def gains_from_increments(problem: Problem, survey: Survey) -> bool:
     g = problem.geometry
     share = error_limits.share_of_detail(g, survey, _USUAL_ITERATIONS, DEFAULT_TV_WEIGHT)
     is_thick = stiff_planes(g) <= _MOST_STIFF * g.convolved_planes
-    return is_thick and share >= _LEAST_EVENNESS and not g.offset_scan and bool(problem.tolerance)
+    is_even = share >= _LEAST_EVENNESS
+    is_even &= survey.shades.densest <= _MOST_RANGE_FOR_HALVES * survey.shades.faintest
+    is_damped = min(problem.tv_weights) >= DEFAULT_TV_WEIGHT
+    return is_thick and is_even and is_damped and not g.offset_scan and bool(problem.tolerance)
 
 
 def _may_pay(problem: Problem, survey: Survey, route: Route) -> bool:
@@ -78,8 +84,11 @@ def _may_pay(problem: Problem, survey: Survey, route: Route) -> bool:
         return False
     if error_limits.is_level(geometry):  # where even a last bit can spoil a light part's features
         return False
+    if survey.shades.densest > _MOST_RANGE * survey.shades.faintest:  # and so it can there
+        return False
     width = _LEAST_WIDTH_OVER_SOCKETS if over_sockets else _LEAST_WIDTH
     voxels = geometry.n**2 * geometry.nz
     if geometry.n < width and voxels < width**2 * _USUAL_SLICES:
         return False
-    return over_sockets or gains_from_increments(problem, survey)
+    is_long = problem.iterations >= SHORT_SOLVE
+    return over_sockets or (is_long and gains_from_increments(problem, survey))

@@ -6,7 +6,6 @@ get the misses' answers -> agree that no entry is damaged -> step, and send the 
 
 import logging
 import math
-from functools import partial
 
 import numpy as np
 
@@ -43,11 +42,8 @@ class CachedSolve:
         assert problem.tolerance is not None
         self.passes = passes = backend.cached(number, step)
         self._gate = error_limits.gate(problem, survey, weight)
-        self._detail = error_limits.detail_for_hits(problem, survey, weight)
         self._allowance = error_limits.allowance(problem, survey, weight) if passes.rounds else None
-        self._detail_for_rounding = partial(
-            error_limits.detail_for_rounding, problem, survey, weight
-        )
+        self._problem, self._survey, self._weight, self._density = problem, survey, weight, 0.0
         self.planner = Planner(
             self._gate,
             problem.tolerance,
@@ -88,6 +84,15 @@ class CachedSolve:
             early = self.passes.sends_early and done + 1 < iterations
             self._more = self.planner.judge(total, done, early, iterations - done - 1)
 
+    def replan(self, problem: Problem) -> None:
+        """Go on under the limits of this problem, which may have another length."""
+        self._problem, given = problem, (problem, self._survey, self._weight)
+        self.planner.tolerance = problem.tolerance or 0.0
+        self._gate.may_rest = error_limits.gate(*given).may_rest
+        self._gate.detail = error_limits.detail_for_hits(*given) * self._density
+        if self._allowance:
+            self._allowance.detail = error_limits.detail_for_rounding(*given, self._density)
+
     def wind_down(self) -> bool:
         """Forget the next step's early plan. True if the last step had none either."""
         self.planner.early = None
@@ -126,10 +131,8 @@ class CachedSolve:
         if at.iteration < self._density_due or not matters:
             return
         self._density_due = 4 * at.iteration
-        density = high_density(self._backend, self._team, self._geometry)
-        self._gate.detail = self._detail * density
-        if self._allowance:
-            self._allowance.detail = self._detail_for_rounding(density)
+        self._density = high_density(self._backend, self._team, self._geometry)
+        self.replan(self._problem)
 
     def _compute_misses(self) -> list[Plan]:
         """Returns this step's plans, once their answers are here."""

@@ -100,7 +100,7 @@ class Planner:
         """Iterations, and the most that a reused result had changed when they computed it again."""
         self.early: Plan | None = None
         """The plan for the iteration after the one that was judged last."""
-        self._gate, self._tolerance, self._norm = rests, tolerance, norm
+        self._gate, self.tolerance, self._norm = rests, tolerance, norm
         self._momentum = lru_cache(4)(momentum)
         self._allowance, self._cross_links, self._has_trends = allowance, cross_links, has_trends
         self._count = count = len(rests.may_rest)
@@ -151,7 +151,7 @@ class Planner:
             at := Moment(iteration, left),
             np.maximum(gap, least),
             np.maximum(step, least),
-            accepted_distance(self._tolerance * scale, scale),
+            accepted_distance(self.tolerance * scale, scale),
             self._gate.judge(at, self._gain * np.hypot(step, roughness)),
         )
         planned = self.early
@@ -209,6 +209,8 @@ class Planner:
         may_lead = self._gate.is_open(inputs.at, _WARMING)
         if not (self._allowance or may_lead or (last and last.leads.any())):
             return Plan(np.arange(self._count), Bits(WHOLE, WHOLE), None)
+        if not last and iteration != 1:  # no code has the bits for a whole volume that has settled
+            return self._plan_afresh(inputs.at)
         if not last:
             return self._plan(~self._none, self._fresh_turn(inputs.at), inputs)._replace(fresh=True)
         is_undamped = self._allowance and self._allowance.damping < WEAK_DAMPING

@@ -242,12 +242,24 @@ def begin(draft: Draft, wanted: VolumeSpec, anew: bool = False, solve: str = "")
                     _take_over(msgspec.structs.replace(draft, epoch=epoch), draft, wanted, solve)
                 if epoch < draft.epoch:
                     _delete(draft.folder.with_name(name))
-        if not anew and is_published(draft.spec, draft.run):
+        if not anew and (path := published_path(draft.spec, draft.run)):
+            _check_same_length(path, wanted)
             return False
         _check_current(draft)
         if not (draft.folder / _LAYOUT).exists():
             _create(draft, wanted, solve)
     return True
+
+
+def _check_same_length(path: str, wanted: VolumeSpec) -> None:
+    """A job can be steered while its registry doesn't know that it has named its volume."""
+    with open_volume(path) as there:
+        made, asked = (each.parameters.get("iterations") for each in (there, wanted))
+    if made != asked:
+        raise NearhitError(
+            f"{path} already holds this job's volume of {made} iterations, from before its length "
+            f"was changed. To get that of {asked}, move it away and run the command again"
+        )
 
 
 def _take_over(earlier: Draft, draft: Draft, wanted: VolumeSpec, solve: str) -> None:
