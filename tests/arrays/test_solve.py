@@ -111,7 +111,7 @@ def test_a_solve_is_exact_if_only_the_cache_would_push_it_onto_the_disk(
         np.pad(np.full((40, 100, 100), 0.01), [(44,), (110,), (110,)])
     )
     for memory in "2G", "860M", "600M":
-        nearhit.solve(frames, g, 16, memory=memory, work_dir=tmp_path)
+        nearhit.solve(frames, g, 60, memory=memory, work_dir=tmp_path)
     assert [bool(tally.lookups) for tally in tallies] == [True, False, True]
 
 

@@ -107,7 +107,8 @@ def test_beginning_again_keeps_the_rows_and_a_partial_volume_is_never_published(
 
 
 def test_a_published_volume_never_passes_for_one_of_another_length(spec):
-    write(spec)
+    write_rows(first := begin(spec), 0, ROWS)
+    writing.finish(first)
     draft = staging.Draft(spec, "run", 2)
     assert not staging.begin(draft, spec)
     with pytest.raises(NearhitError, match="To get that of 121, move it away"):

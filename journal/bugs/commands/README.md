@@ -18,6 +18,7 @@
 | [a-killed-take-over-left-a-draft](a-killed-take-over-left-a-draft.md) | A kill while `--no-checks` took over a refused solve left a hidden draft for good | 0.3.0 | Replaced: The take-over, by [doubtful-volumes](../../decisions/job/doubtful-volumes.md) |
 | [a-late-cancel-claimed-to-have-cancelled](a-late-cancel-claimed-to-have-cancelled.md) | `jobs cancel` says so if the job had finished | 0.5.0 | fixed |
 | [a-moved-batch-gave-a-name-to-another-scan](a-moved-batch-gave-a-name-to-another-scan.md) | After a move, a scan's content decides whether it has a name | 0.5.0 | fixed |
+| [a-named-volume-passed-for-another-length](a-named-volume-passed-for-another-length.md) | A job that was lengthened after it had named its volume reported the old volume as the new | 0.6.0 | fixed |
 | [a-page-showed-another-runs-volume](a-page-showed-another-runs-volume.md) | `report` showed another run's slices as this run's | 0.3.0 | fixed |
 | [a-parameter-file-beat-the-call](a-parameter-file-beat-the-call.md) | A file's options give way to a call's arrays, and to every typed option that they can't go with | 0.5.0 | fixed |
 | [a-paused-command-held-up-its-successor](a-paused-command-held-up-its-successor.md) | A suspended command held its job up for four minutes, though the same command had been run again | 0.3.0 | fixed |

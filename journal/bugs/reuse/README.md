@@ -14,12 +14,14 @@
 | [faint-contrast-had-no-room](faint-contrast-had-no-room.md) | Faint features' contrast came close to its limit, and passed it in small scans | 0.3.0 | Replaced: Its fix, by [one-rule](../../decisions/reuse/one-rule.md) |
 | [faint-features-that-no-detector-finds](faint-features-that-no-detector-finds.md) | Reuse changed faint features in plain and light parts by 20 to 90%, and a plain region by 2.7%, so the limit is now low for every scan | 0.5.0 | open |
 | [features-under-the-noise](features-under-the-noise.md) | Features far under the noise changed by over 10%, through ringing, early hits and the narrow state; such scans now get lower limits | 0.4.0 | fixed |
+| [half-floats-beside-dense-beads](half-floats-beside-dense-beads.md) | The incremental solve moved faint features beside dense beads by up to 25% | 0.6.0 | fixed |
 | [markers-showed-too-late](markers-showed-too-late.md) | Beside many dense markers, `recon` changed unresolved features by 12%, and without a tilt by far more | 0.3.0 | Replaced: Its fix, by [one-rule](../../decisions/reuse/one-rule.md) |
 | [plain-blocks-in-air-get-no-hits](plain-blocks-in-air-get-no-hits.md) | Open. A bounded FISTA on plain blocks in air gets no hits, where it once got 40 to 53% | 0.5.0 | fixed |
 | [short-solves-move-features-under-the-noise](short-solves-move-features-under-the-noise.md) | Short cached solves moved features under the noise by up to 83%, so their default tolerance and their limits fall with the length | 0.4.0 | fixed |
 | [slight-tilts-moved-faint-features](slight-tilts-moved-faint-features.md) | At tilts of 5 to 9°, or without TV, hits changed features of 300 millionths by up to 29% | 0.5.0 | fixed |
 | [small-jobs-paid-for-the-cache](small-jobs-paid-for-the-cache.md) | Small or very noisy jobs took up to 1.14 times as long as with `--no-cache` | 0.3.0 | open |
 | [small-markers-in-a-narrow-state](small-markers-in-a-narrow-state.md) | Small, dense markers passed for an even sample, and a narrow state spoilt faint features in line with them | 0.4.0 | Replaced: Its limit of 20, in part, by [squared-counts](../../decisions/iteration/squared-counts.md) |
+| [stopped-solves-dropped-their-debts](stopped-solves-dropped-their-debts.md) | A resume or a change of length rounded the whole volume and dropped the rounding's debts, which moved faint features by up to 26% | 0.6.0 | fixed |
 | [streaks-hid-crowded-markers](streaks-hid-crowded-markers.md) | In a short solve, or without the floor at zero, crowded markers never counted as a dense part | 0.3.0 | Replaced: Its fix, by [one-rule](../../decisions/reuse/one-rule.md) |
 | [strong-tv-moves-faint-features](strong-tv-moves-faint-features.md) | Under TV weights over 1, a cached solve changed faint features by up to 35%, so such jobs are solved exactly | 0.5.0 | fixed |
 | [the-step-depended-on-the-cache](the-step-depended-on-the-cache.md) | With angles in sectors, only the cached solve shortened its step | 0.3.0 | fixed |

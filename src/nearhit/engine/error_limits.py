@@ -33,9 +33,8 @@ CLOSING_ITERATIONS = 12
 """Errors that were made for a longer solve fade in so many."""
 _EVEN_RANGE = 20.0
 """The most that the densest shade is over the faintest in ordinary samples, such as chips."""
-_IF_UNEVEN = 0.25
-"""Beyond that range the detail falls with the cube, until it has lost this factor more than in
-proportion. See `journal/bugs/reuse/stopped-solves-dropped-their-debts.md`."""
+_EVEN_RANGE_FOR_ROUNDING = 12.0
+"""It is lower since a resume drops what rounding still owes."""
 _SLIGHT_TILT, _WEAK_TV, _IF_UNDAMPED = math.radians(10), 0.3, 0.3
 """Under that tilt every plane is stiff, and under that weight errors hardly fade. Either leaves
 that share of the detail."""
@@ -117,7 +116,7 @@ def detail_for_rounding(
     """The `detail` of that allowance, in a volume of this high density. No tolerance raises it."""
     g = problem.geometry
     fineness = min(max((problem.tolerance or 0.0) / _FINE_TOLERANCE, _FINEST_ROUNDING), 1.0)
-    share = share_of_detail(g, survey, problem.iterations, tv_weight)
+    share = share_of_detail(g, survey, problem.iterations, tv_weight, _EVEN_RANGE_FOR_ROUNDING)
     along_ray, (least, most) = survey.shades.densest / _longest_ray(g), _DENSITIES
     density = min(max(density, least * along_ray), max(most * share, 1) * along_ray)
     values = g.n**2 * g.nz * math.cos(g.tilt) / g.convolved_planes
@@ -145,7 +144,13 @@ def _share_of_steps(problem: Problem, survey: Survey) -> float:
     return fineness * min(shares)
 
 
-def share_of_detail(geometry: Geometry, survey: Survey, iterations: int, tv_weight: float) -> float:
+def share_of_detail(
+    geometry: Geometry,
+    survey: Survey,
+    iterations: int,
+    tv_weight: float,
+    even_range: float = _EVEN_RANGE,
+) -> float:
     """Under 1 in a short solve, or if the views show or may hide a part that is far lighter."""
     shades = survey.shades
     if not shades.densest:
@@ -153,9 +158,8 @@ def share_of_detail(geometry: Geometry, survey: Survey, iterations: int, tv_weig
     may_hide_a_body = shades.hidden > _LIGHTEST_BODY * shades.densest
     is_undamped = abs(geometry.tilt) < _SLIGHT_TILT or tv_weight < _WEAK_TV
     share = _length(iterations) ** 2 * (_IF_UNDAMPED if is_undamped else 1.0)
-    evenness = _EVEN_RANGE * shades.faintest / shades.densest
     return share * min(
-        evenness * max(evenness**2, _IF_UNEVEN),
+        even_range * shades.faintest / shades.densest,
         float(np.interp(shades.lightest_part, _LIGHT_PARTS, _IN_LIGHT_PARTS)),
         _IN_A_HIDDEN_BODY if may_hide_a_body else 1.0,
     )

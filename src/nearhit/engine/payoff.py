@@ -73,8 +73,7 @@ def gains_from_increments(problem: Problem, survey: Survey) -> bool:
     is_thick = stiff_planes(g) <= _MOST_STIFF * g.convolved_planes
     is_even = share >= _LEAST_EVENNESS
     is_even &= survey.shades.densest <= _MOST_RANGE_FOR_HALVES * survey.shades.faintest
-    is_damped = min(problem.tv_weights) >= DEFAULT_TV_WEIGHT
-    return is_thick and is_even and is_damped and not g.offset_scan and bool(problem.tolerance)
+    return is_thick and is_even and not g.offset_scan and bool(problem.tolerance)
 
 
 def _may_pay(problem: Problem, survey: Survey, route: Route) -> bool:
@@ -90,5 +89,5 @@ def _may_pay(problem: Problem, survey: Survey, route: Route) -> bool:
     voxels = geometry.n**2 * geometry.nz
     if geometry.n < width and voxels < width**2 * _USUAL_SLICES:
         return False
-    is_long = problem.iterations >= SHORT_SOLVE
-    return over_sockets or (is_long and gains_from_increments(problem, survey))
+    errors_fade = problem.iterations >= SHORT_SOLVE and min(problem.tv_weights) >= DEFAULT_TV_WEIGHT
+    return over_sockets or (errors_fade and gains_from_increments(problem, survey))

@@ -91,9 +91,9 @@ def test_a_thin_job_keeps_the_cache_only_over_sockets(over_sockets, tmp_path, mo
 def test_a_job_that_the_cache_would_push_onto_the_disk_is_solved_exactly(tmp_path):
     write(tmp_path, 320)
     job = {"slices": 128, "iterations": 4, "nodes": 1, "memory": "600M"}
-    assert says_so(solve(tmp_path, **job))
+    assert says_so(solve(tmp_path, **job | {"iterations": 60}))
     assert solve(tmp_path, "asked.h5", cache="on", **job).lookups
-    assert solve(tmp_path, "roomy.h5", **job | {"memory": "2G", "iterations": 16}).lookups
+    assert solve(tmp_path, "roomy.h5", **job | {"memory": "2G", "iterations": 60}).lookups
 
 
 @pytest.mark.parametrize("name", ["volume.h5", "volume.zarr", "volume.tiff"])
@@ -106,8 +106,8 @@ def test_such_a_volume_is_labelled_as_exact(name, tmp_path):
 
 @pytest.mark.parametrize(
     ("scan", "memory"),
-    [({}, None), ({"dose": 100}, None), ({"bright": 1000, "dose": 1e6}, "1G")],
-    ids=["usual", "noisy", "markers over sockets"],
+    [({}, None), ({"dose": 100}, None), ({"bright": 5, "dose": 1e6}, "1G")],
+    ids=["usual", "noisy", "light markers over sockets"],
 )
 def test_other_jobs_keep_the_cache(scan, memory, tmp_path, monkeypatch):
     if memory:
@@ -117,9 +117,15 @@ def test_other_jobs_keep_the_cache(scan, memory, tmp_path, monkeypatch):
     assert run.cache and run.lookups and not says_so(run)
 
 
+def test_a_job_with_dense_markers_is_solved_exactly_even_over_sockets(tmp_path, monkeypatch):
+    monkeypatch.setenv(SOCKETS_ONLY_VARIABLE, "1")
+    write(tmp_path, 320, bright=1000, dose=1e6)
+    assert says_so(solve(tmp_path, memory="1G", slices=32, iterations=5))
+
+
 def test_an_incremental_job_resumes_on_other_nodes(tmp_path, gate):
     write(tmp_path, 320)
-    job = {"slices": 32, "iterations": 30}
+    job = {"slices": 32, "iterations": 60}
 
     def interrupt(progress):
         if progress.saved_iteration:
@@ -128,14 +134,14 @@ def test_an_incremental_job_resumes_on_other_nodes(tmp_path, gate):
     with gate.shut(20), pytest.raises(KeyboardInterrupt):
         solve(tmp_path, progress=interrupt, save_every=7, **job)
     run, exact = solve(tmp_path, nodes=3, **job), solve(tmp_path, "exact.h5", cache="off", **job)
-    assert run.resumed_from and run.near_misses and len(run.hits) == 30
+    assert run.resumed_from and run.near_misses and len(run.hits) == 60
     assert 0 < measure_drift(read(run.volumes[0]), read(exact.volumes[0])).whole < 2e-5
 
 
-def test_a_short_job_takes_increments_too(tmp_path):
+def test_a_short_job_on_one_machine_is_solved_exactly(tmp_path):
     write(tmp_path, 320)
     run = solve(tmp_path, slices=32, iterations=20)
-    assert run.near_misses == run.lookups > 0 and not says_so(run)
+    assert says_so(run) and not run.lookups
 
 
 @pytest.mark.parametrize(("tilt", "cache"), [(0, "on"), (20, "auto")])

@@ -1,0 +1,21 @@
+---
+summary: A resume or a change of length rounded the whole volume and dropped the rounding's debts, which moved faint features by up to 26%
+status: fixed
+release: 0.6.0
+---
+# Stopped solves dropped their debts
+
+**Found** by a model's independent test, between machines, with features of 300 millionths put on some 500 of the worst spots of bead plates.
+
+| Case | A feature's change | Cause | Fix | After |
+|---|---|---|---|---|
+| A resume just before the last iteration | 25% | A fresh start rounded the whole volume, to 16 bits at most | It sends whole floats, except after the step from zero | 1.2% |
+| `jobs finish` at 24 of 80 | 26% | The solves were made anew, so the early, coarse rounding was never repaid | They go on under the new length's limits | 2.9%; 8.3% on the worst plate |
+| A resume and then an early end | 10.7% | A save holds no debts | Rounding is finer from a range of 12 between the densest and the faintest shade, in place of 20 | 3.8% |
+| A resume at 24 of 80, beside beads 121 times as dense | 17% | The same, on a plate where the data term's last bit alone gives 10.0% | By default a range over 28 is solved exactly | 0 |
+
+**What failed.** Twenty closing iterations in place of twelve gave 35%, since a dropped debt doesn't fade. On the last plate, rounding 200 times finer still gave 10.7%.
+
+**The cost.** Solder balls and dense markers now lose the cache between machines, unless `--cache on` is given. A resume's first iteration sends twice the bytes.
+
+**Tests.** `tests/engine/test_changed_length.py`.
