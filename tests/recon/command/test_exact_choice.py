@@ -1,5 +1,6 @@
 """Where the cache can't pay, `recon` solves exactly and says so."""
 
+import os
 import shutil
 
 import numpy as np
@@ -88,7 +89,15 @@ def test_a_thin_job_keeps_the_cache_only_over_sockets(over_sockets, tmp_path, mo
     assert run.cache == over_sockets != says_so(run)
 
 
-def test_a_job_that_the_cache_would_push_onto_the_disk_is_solved_exactly(tmp_path):
+@pytest.fixture
+def three_cores():
+    """Each core's scratch counts against a limit on memory. The nodes inherit this."""
+    os.sched_setaffinity(0, sorted(cores := os.sched_getaffinity(0))[-3:])
+    yield
+    os.sched_setaffinity(0, cores)
+
+
+def test_a_job_that_the_cache_would_push_onto_the_disk_is_solved_exactly(tmp_path, three_cores):
     write(tmp_path, 320)
     job = {"slices": 128, "iterations": 4, "nodes": 1, "memory": "600M"}
     assert says_so(solve(tmp_path, **job | {"iterations": 60}))
