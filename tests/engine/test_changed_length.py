@@ -54,8 +54,9 @@ def test_a_resume_just_before_the_end_leaves_no_larger_error():
         ({}, ()),
         ({"iterations": 36}, (Route.NEAR,)),
         ({"tv": 0.3}, (Route.NEAR,)),
-        ({"bright": 60}, (Route.NEAR,)),
-        ({"bright": 121}, (Route.NEAR, Route.LINKS)),
+        ({"bright": 60}, (Route.NEAR, Route.LINKS)),
+        ({"bright": 30, "tilt": 20}, ()),
+        ({"bright": 300, "tilt": 20}, (Route.NEAR, Route.LINKS)),
     ],
 )
 def test_solves_whose_faint_features_rounding_moved_are_exact(changes, exact_on, monkeypatch):

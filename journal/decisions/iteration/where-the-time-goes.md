@@ -193,3 +193,6 @@ So every core-second counts in full, and bytes count by the 6.5 core-seconds tha
 - **The links' own bursts.** Sixteen machines that swapped 8 MB with each peer over plain TCP took 0.5 to 1.4 s, which is about 170 MB/s each. BBR and CUBIC made no difference.
 - **Writing is the command's disk.** In the first run it took 630 MB/s for 8 s, 300 for 10 s, and then 10 s to sync.
 - **The limit.** In iterations 20 to 40, FFTs and TV took 29% of the cores' time, or 0.77 s. Eighty such iterations, the first 12 s and the disk's 13 s come to 87 s, with nothing for codes, links, kernels or waiting. So 100 s is out of reach on these machines.
+
+A third run, of 06b4818a on AVX-512 machines, took 284 s and sent 277 GB. It made no move, and spent 48 s outside its iterations. But it saved its state four times, and each save added about 5 s to the next three iterations.
+Version 0.5.0 had reached iteration 70 after about 310 s on those machines, when they were released too early.

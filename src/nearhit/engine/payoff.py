@@ -3,6 +3,7 @@
 The problem alone decides, so no volume depends on a clock.
 """
 
+import math
 import os
 from enum import Enum, auto
 
@@ -26,6 +27,8 @@ _LEAST_EVENNESS = 0.25
 _MOST_RANGE, _MOST_RANGE_FOR_HALVES = 28.0, 14.0
 """The densest shade over the faintest, beyond which any rounding or half floats lose too much.
 See `journal/bugs/reuse/half-floats-beside-dense-beads.md`."""
+_STEEP, _MOST_RANGE_IF_STEEP = math.radians(20.5), 12.0
+"""The same where a resume's unpaid debts do. See `stopped-solves-dropped-their-debts.md` there."""
 _USUAL_ITERATIONS = 80  # a shorter solve closes its errors with exact steps
 _WEAKEST_TV = 0.1
 _STRONGEST_TV = 0.1
@@ -83,7 +86,8 @@ def _may_pay(problem: Problem, survey: Survey, route: Route) -> bool:
         return False
     if error_limits.is_level(geometry):  # where even a last bit can spoil a light part's features
         return False
-    if survey.shades.densest > _MOST_RANGE * survey.shades.faintest:  # and so it can there
+    most_range = _MOST_RANGE_IF_STEEP if abs(geometry.tilt) > _STEEP else _MOST_RANGE
+    if survey.shades.densest > most_range * survey.shades.faintest:
         return False
     width = _LEAST_WIDTH_OVER_SOCKETS if over_sockets else _LEAST_WIDTH
     voxels = geometry.n**2 * geometry.nz
