@@ -36,7 +36,7 @@ def test_a_slab_off_centre_is_found_and_gets_its_density(tmp_path, lift, options
     assert mean == pytest.approx(DENSITY * (1 + grains), rel=0.03)
 
 
-@pytest.mark.xfail(strict=True, reason="a faint layer hardly shows in the depth profile")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a faint layer hardly shows")
 def test_a_faint_layer_beside_a_strong_one_stays_in_the_slab(tmp_path):
     body = shapes(Kind.BOX, [0, 0, -6.5], [400, 400, 16], DENSITY)
     layers = balls(170, -22.5, -16.5, 1900, DENSITY), balls(170, -16.5, 9.5, 8300, 0.08 * DENSITY)
