@@ -78,6 +78,7 @@ def test_each_tile_may_choose_its_own_settings(tiles, tmp_path):
         ({"motor_axes": "x,x"}, "--motor-axes takes"),
         ({"tv_weight": [1, 2]}, "one TV weight"),
         ({"out_dir": "elsewhere"}, "no option `out_dir`"),
+        ({"tile_dir": "/dev/null/tiles"}, "cannot keep volumes in /dev/null/tiles"),
     ],
 )
 def test_a_mistake_is_refused_before_any_tile_is_solved(tiles, tmp_path, options, cause):

@@ -28,6 +28,10 @@ def from_table(tmp_path, text, unit=None):
         "y (mm)\tfile\tx (mm)\n0\ta\\tile 1.h5\t-0.201\n0.05\ta\\tile2.h5\t0.1\n",
         ",scan,x_um,y_um,remark\n0,tile 1,-201,0,\n1,tile2,100,50,good\n",
         "x_pos,y_pos,file\n-100.5,0,/beamline/tile 1.h5\n50,25,D:\\raw\\tile2.h5\n",
+        "# file,y (mm),x (mm)\n# measured on Monday\ntile 1,0,-0.201\ntile2,0.05,0.1\n",
+        '# file  y [um]  x [um]\n"tile 1" 0 -201\ntile2 50 100\n',
+        "# y and x were checked\ntile 1,-100.5,0\ntile2,50,25",
+        "# file,y,x\nfile,x,y\ntile 1,-100.5,0\ntile2,50,25",
     ],
 )
 def test_a_table_reads_as_people_save_it(tmp_path, text):

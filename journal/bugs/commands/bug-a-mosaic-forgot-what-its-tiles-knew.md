@@ -15,4 +15,6 @@ Tiles from another simulator showed four faults. Each came from joining tiles by
 | A tile that was 1.5 times as dense as its neighbours was blended without a word | The correlation ignores level and scale | The means of each overlap are compared. A step of 3% gets a note, and one of 10% an error |
 | A table with the beamline's paths had "no line" for a copied scan | The whole of the table's path had to fit | Otherwise a file name that only one line has will do |
 
+Two more were found later. Headings in a comment, as `numpy.savetxt` writes them, were passed over, so their order and units were lost. A leading comment now counts as headings if it names x and y and has as many cells as the table. And the errors of the tiles' batch named `--out-dir`, which a mosaic does not take. They now name the folder.
+
 Relative tiles are still not levelled on one another. That needs a plane for each tile, fitted to the overlaps.

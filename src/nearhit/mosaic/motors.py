@@ -4,6 +4,7 @@ import csv
 import os
 import re
 from collections.abc import Mapping, Sequence
+from itertools import takewhile
 from pathlib import Path
 
 import numpy as np
@@ -99,16 +100,18 @@ def _two_that_moved(motors: dict[str, np.ndarray]) -> list[np.ndarray]:
 def _read_table(path: Path) -> tuple[dict[str, Sequence[float]], list[str]]:
     """The positions by each tile's name, and the units that the headings give."""
     lines = [line.strip() for line in read_text(path, "positions").replace("−", "-").splitlines()]
-    lines = [line for line in lines if line.strip(",;") and line[0] != "#"]
+    lines = [line for line in lines if line.strip(",;")]
+    remarks = [line.lstrip("# ") for line in takewhile(lambda line: line[0] == "#", lines)]
+    lines = [line for line in lines if line[0] != "#"]
     separator = next((each for each in "\t;," if lines and each in lines[-1]), " ")
     reader = csv.reader(lines, delimiter=separator, skipinitialspace=True)
     table = [[cell.strip() for cell in row] for row in reader]
-    headings = {
-        found[1].lower(): (column, found[2] or "")
-        for column, cell in enumerate(table[0] if table else ())
-        if (found := _HEADING.fullmatch(cell))
-    }
-    has_headings = len(headings) == 2
+    for remark in reversed(remarks if table else ()):  # NumPy writes its headings as a comment
+        cells = [cell.strip() for cell in _split_remark(remark)]
+        if len(cells) == len(table[0]) and _headings(cells) and not _headings(table[0]):
+            table.insert(0, cells)
+    headings = _headings(table[0] if table else [])
+    has_headings = bool(headings)
     columns, units = (
         zip(*map(headings.get, "xy"), strict=True) if has_headings else ((1, 2), ["", ""])
     )
@@ -129,6 +132,18 @@ def _read_table(path: Path) -> tuple[dict[str, Sequence[float]], list[str]]:
         if rows.setdefault(name, values) != values:
             raise NearhitError(f"{path} gives two positions for {name}")
     return rows, [*units]
+
+
+def _split_remark(remark: str) -> list[str]:
+    """A comment's cells. Between spaces, a unit in brackets belongs to the word before it."""
+    return re.split(r"[\t;,]" if re.search(r"[\t;,]", remark) else r" +(?![ (\[])", remark)
+
+
+def _headings(cells: list[str]) -> dict[str, tuple[int, str]]:
+    """The column and the unit of x and of y, or nothing unless the cells name both."""
+    matches = enumerate(map(_HEADING.fullmatch, cells))
+    named = {found[1].lower(): (column, found[2] or "") for column, found in matches if found}
+    return named if len(named) == 2 else {}
 
 
 def _row_of(scan: Path, rows: Mapping[str, Sequence[float]]) -> np.ndarray:

@@ -297,7 +297,7 @@ def test_a_launchers_tasks_solve_each_scan_together(scans):
         ({"scans": "a/scan.h5"}, "must be a list of paths"),
         ({"scans": []}, "has no scans"),
         ({"out_dir": "a"}, "holds the scan scan.h5"),
-        ({"out_dir": "a/scan.h5/x"}, "cannot use --out-dir"),
+        ({"out_dir": "a/scan.h5/x"}, "cannot keep volumes in"),
         ({"out_on_nodes": True}, "leave out `out_on_nodes`"),
         ({"at_once": 0}, "--at-once must be"),
         ({"iteration": 5}, "try `iterations`"),

@@ -129,8 +129,8 @@ def _scan_paths(scans: Iterable[str | os.PathLike[str]], folder: Path) -> list[P
         raise NearhitError("the batch has no scans")
     for path in (path for path in found if folder in (path.parent, Path(os.path.realpath(path)))):
         raise NearhitError(
-            f"--out-dir holds the scan {path.name}, and volumes are named after their scans; "
-            "choose another folder"
+            f"{folder} holds the scan {path.name}, and volumes are named after their scans; "
+            "choose another folder for them"
         )
     return found
 

@@ -84,7 +84,7 @@ def earlier_outcome(source: ScanSource, options: Options) -> Outcome | None:
             if not volume.is_whole:
                 why = "already exists, but some of its files are missing or have another length"
             raise NearhitError(
-                f"{volume.path} {why}; pass --overwrite to replace it, or choose another --out-dir"
+                f"{volume.path} {why}; pass --overwrite to replace it, or choose another folder"
             )
     return None
 

@@ -133,9 +133,7 @@ class OutputFolder:
         try:
             return msgspec.json.decode(path.read_bytes(), type=dict[str, Owner])
         except (msgspec.DecodeError, UnicodeDecodeError):
-            raise NearhitError(
-                f"{path} is damaged; remove it, or choose another --out-dir"
-            ) from None
+            raise NearhitError(f"{path} is damaged; remove it, or choose another folder") from None
 
     def _write(self, name: str, content: bytes) -> None:
         files.make_folder(self._records)
@@ -149,7 +147,7 @@ class OutputFolder:
             yield
         except OSError as error:
             raise NearhitError(
-                f"cannot use --out-dir {self.path}: {outputs.cause(error)}"
+                f"cannot keep volumes in {self.path}: {outputs.cause(error)}"
             ) from None
 
 
