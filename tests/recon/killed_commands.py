@@ -2,7 +2,9 @@
 
 import os
 import subprocess
-from contextlib import ExitStack, contextmanager
+from contextlib import ExitStack, contextmanager, suppress
+
+import psutil
 
 from nearhit.cluster.handle import Cluster
 from tests.recon.jobs import command, wait_for
@@ -33,6 +35,14 @@ def at_start(tmp_path, monkeypatch, code):
     (site := tmp_path / "site").mkdir()
     (site / "sitecustomize.py").write_text(code)
     monkeypatch.setenv("PYTHONPATH", str(site), prepend=os.pathsep)
+
+
+def crash(node):
+    """Its workers would outlive their agent for a moment, in which a small job can end."""
+    agent = psutil.Process(node.pids.agent)
+    for process in agent, *agent.children(recursive=True):
+        with suppress(psutil.NoSuchProcess):
+            process.kill()
 
 
 def finish(process):

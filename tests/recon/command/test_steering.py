@@ -101,16 +101,18 @@ def test_a_stopped_job_that_is_finished_ends_where_that_said(scan, tmp_path, gat
 
 @pytest.mark.cached
 @pytest.mark.parametrize("cache", ["on", "off"])
-def test_the_command_says_where_a_running_job_ends(scan, tmp_path, cluster, cache):
+def test_the_command_says_where_a_running_job_ends(scan, tmp_path, gate, cluster, cache):
     def steer(progress):
         if progress.iteration and not said:
             for words in ("set", "--iterations", 9000), ("finish",):
                 line = command("jobs", words[0], cluster.spec, progress.id, *words[1:])
                 said.append(int(subprocess.check_output(line).split()[-2]))
+            gate.open()
 
     said, options = [], {"lamino_angle": TILT, "slices": 16, "cluster": cluster.spec}
     options |= {"iterations": 10_000, "cache": cache, "progress": steer}
-    report = nearhit.reconstruct(scan, out=tmp_path / "v.h5", **options)
+    with gate.ajar(60):
+        report = nearhit.reconstruct(scan, out=tmp_path / "v.h5", **options)
     assert said == [9000, report.iterations] and report.iterations == len(report.change) < 9000
     assert not report.recoveries and report.plans_errors == (cache == "on")
 

@@ -1,7 +1,5 @@
 """What crosses the command's link a second time, when a node that sees no files is lost."""
 
-import os
-import signal
 import threading
 from collections import Counter
 
@@ -16,7 +14,7 @@ from nearhit.recon.command import serving
 from nearhit.recon.job import relay_messages as asked
 from nearhit.state.ledger import list_jobs
 from tests.recon.jobs import TILT, read, wait_for
-from tests.recon.killed_commands import BLIND, at_start
+from tests.recon.killed_commands import BLIND, at_start, crash
 
 OPTIONS = {"lamino_angle": TILT, "slices": 16, "iterations": 6}
 AS_IF_LARGE = """
@@ -41,7 +39,10 @@ def exact(scan, tmp_path_factory):
 
 @pytest.fixture
 def solve(scan, tmp_path, monkeypatch):
-    """Gives the volume and the requests. A node is killed at the first that `is_fatal`."""
+    """Gives the volume and the requests. A node is killed at the first that `is_fatal`.
+
+    Its epoch's later commits are lost: the rows that were on their way could be all the rest.
+    """
     requests, serve, one_at_a_time = [], serving.Relay._serve, threading.Lock()
     at_start(tmp_path, monkeypatch, BLIND + AS_IF_LARGE)
 
@@ -53,10 +54,13 @@ def solve(scan, tmp_path, monkeypatch):
                     wait_for(
                         lambda: list_jobs(cluster.registry)[job].saved_iteration == 6, "a save"
                     )
-                requests.append(request)
-                if victims and is_fatal(requests):
-                    os.kill(victims.pop().pids.agent, signal.SIGKILL)
-                return serve(relay, request, payload)
+                if victims or not isinstance(request, asked.Commit) or request.draft.epoch > 1:
+                    requests.append(request)
+                    if victims and is_fatal(requests):
+                        crash(victims.pop())
+                    return serve(relay, request, payload)
+            wait_for(lambda: of(asked.Begin, requests)[-1].draft.epoch > 1, "the next epoch")
+            return b""
 
         monkeypatch.setattr(serving.Relay, "_serve", noting)
         with local.private(tmp_path / "cluster", 4) as cluster:

@@ -51,8 +51,8 @@ room.free_space = lambda _, nodes: [(node, Space(-1, int(free.read_text()))) for
 
 
 @pytest.fixture
-def up(tmp_path):
-    """Nodes get one core each, so that their needs are the same on any machine."""
+def up(tmp_path, gate):
+    """Nodes get one core each, so that their needs are the same on any machine. Long jobs crawl."""
 
     def up(memory=None, nodes=2, **more):
         cores = os.sched_getaffinity(0)
@@ -62,7 +62,8 @@ def up(tmp_path):
         finally:
             os.sched_setaffinity(0, cores)
 
-    yield up
+    with gate.ajar(60):
+        yield up
     local.down(tmp_path / "cluster")
 
 
@@ -259,7 +260,7 @@ def test_a_failed_job_keeps_two_copies_as_its_holders_are_lost(up, scan, tmp_pat
     assert available(cluster, job, record, nodes) == []
 
 
-def test_a_high_preview_suspends_a_job_whose_volume_stays_the_same(up, scan, tmp_path):
+def test_a_high_preview_suspends_a_job_whose_volume_stays_the_same(up, scan, tmp_path, gate):
     cluster, previews = up(ONE_JOB), []
     (config := tmp_path / "urgent.toml").write_text('priority = "high"\n')
 
@@ -270,11 +271,12 @@ def test_a_high_preview_suspends_a_job_whose_volume_stays_the_same(up, scan, tmp
             previews.append(
                 nearhit.reconstruct(scan, out=out, reconstruction_type="fbp", **options)
             )
+            gate.open()
 
-    report = solve(cluster, scan, tmp_path / "v.h5", iterations=1500, progress=preview)
+    report = solve(cluster, scan, tmp_path / "v.h5", iterations=400, progress=preview)
     assert [each.reason for each in report.recoveries] == [
         f"the job gave way to job {previews[0].job}"
     ]
     solved = read(tmp_path / "v.h5")
-    again = solve(cluster, scan, tmp_path / "v.h5", iterations=1500, priority="low", overwrite=True)
+    again = solve(cluster, scan, tmp_path / "v.h5", iterations=400, priority="low", overwrite=True)
     assert again.job == report.job and distance(solved, read(tmp_path / "v.h5")) < 1e-5
