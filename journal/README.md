@@ -38,7 +38,7 @@ the `release` that first held the entry and, if something has taken its place, `
 | [Checking the geometry](decisions/geometry/README.md) | 13 |
 | [The cache in users' solvers](decisions/own-solver/README.md) | 22 |
 | [The cache across nodes](decisions/cache-sharing/README.md) | 9 |
-| [Saving](decisions/saving/README.md) | 11 |
+| [Saving](decisions/saving/README.md) | 12 |
 | [Failures](decisions/failures/README.md) | 13 |
 | [Clusters and their machines](decisions/cluster/README.md) | 15 |
 | [The code and its tests](decisions/code/README.md) | 4 |

@@ -196,3 +196,7 @@ So every core-second counts in full, and bytes count by the 6.5 core-seconds tha
 
 A third run, of 06b4818a on AVX-512 machines, took 284 s and sent 277 GB. It made no move, and spent 48 s outside its iterations. But it saved its state four times, and each save added about 5 s to the next three iterations.
 Version 0.5.0 had reached iteration 70 after about 310 s on those machines, when they were released too early.
+
+## The release
+
+**The question:** what does 0.6.0 take for the slab and the cube on real machines, in memory and offloaded, beside 0.5.0 and its own `--no-cache`? Are the volumes right?

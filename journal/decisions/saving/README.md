@@ -9,6 +9,7 @@
 | [knowing-a-job-by-its-request](knowing-a-job-by-its-request.md) | A job is known by its options and its raw scan, keeps what it began with, and older jobs are migrated in one module | 0.4.0 | stands |
 | [less-to-redo](less-to-redo.md) | Save so that a crash costs a bounded share of the job | 0.2.0 | Replaced: When to save, by [saves-by-their-cost](saves-by-their-cost.md) |
 | [packs-and-direct-io](packs-and-direct-io.md) | A save is one pack, written directly to two disks | 0.1.0 | stands |
+| [real-power-loss-and-bad-links](real-power-loss-and-bad-links.md) | Power loss during saves, and delay and loss on links, on separate machines | 0.6.0 | stands |
 | [reed-solomon-parity](reed-solomon-parity.md) | Each block of a pack has Reed-Solomon parity from ISA-L and PyECLib, which mends any four bad pages | 0.6.0 | stands |
 | [saves-between-machines](saves-between-machines.md) | Spread a save over partners, and don't compress it | 0.1.0 | Replaced: When to save, and giving way, by [less-to-redo](less-to-redo.md). The partners, by [copies-across-failure-domains](copies-across-failure-domains.md) |
 | [saves-by-their-cost](saves-by-their-cost.md) | A job measures what its saves cost the solve, spends a twentieth on them unless a crash would repeat two fifths, and sends its last iteration only if the writing drags on | 0.6.0 | stands |
