@@ -9,8 +9,10 @@ from nearhit.state.node_arrays import NodeArrays
 from nearhit.state.offload.pager import Pager
 
 
-def simulate(duration, cost, pace, iterations=80, resumed=0, set_up=15, machines=16):
+def simulate(duration, cost, pace, iterations=80, resumed=0, set_up=15, machines=16, late=1.0):
     """A job whose saves of the state last and cost so many seconds.
+
+    The second half's iterations take `late` times the `pace`.
 
     Returns the iterations that it saves, its seconds, and the most work that a crash would lose.
     """
@@ -19,6 +21,7 @@ def simulate(duration, cost, pace, iterations=80, resumed=0, set_up=15, machines
     now = began = saved_at = lost = 0.0
     until = -math.inf
     for iteration in range(resumed + 1, iterations + 1):
+        pace *= late if iteration == iterations // 2 else 1
         beside = min(max(until - now, 0), pace)
         if 0 < beside == until - now:
             lost, saved_at = max(lost, until - saved_at), began

@@ -27,6 +27,14 @@ def test_whatever_saves_cost_a_crash_repeats_about_two_fifths_at_most(pace, last
     assert lost < 0.42 * seconds
 
 
+@pytest.mark.parametrize(("duration", "cost"), [(18, 5), (22, 6), (26, 7)])
+def test_quicker_late_iterations_bring_no_further_saves(duration, cost):
+    steady, _, steady_loss = simulate(duration, cost, 2.5, set_up=28)
+    saved, _, lost = simulate(duration, cost, 2.5, set_up=28, late=0.55)
+    assert len(saved) <= len(steady)
+    assert lost <= steady_loss
+
+
 def test_saves_that_last_as_long_come_more_often_if_they_cost_less():
     assert len(simulate(20, 2, 1.0, 560)[0]) > 2 * len(simulate(20, 10, 1.0, 560)[0])
 

@@ -59,6 +59,13 @@ By the same simulation, with a set-up of 16 iterations' time:
 
 So a job whose saves cost over two iterations each may now spend more than 5% on them. The third row is the slab's. With its restart, a crash costs it 43% at the worst moment, so 25% holds only for one within about 35 s of a save's start.
 
+## A save too many
+
+On 16 machines the slab saved its state at iterations 15, 29, 43 and 53, which cost 28 of its 223 s. The rule took the job's length to be 80 iterations at the present pace.
+Hits had nearly halved that pace, so the job seemed to last 125 s, and two fifths of that called for the last save. The rule now counts the time that has really passed.
+
+In the simulation, with a pace that falls by 45% half way, that spares one save and 3% of the time. The worst crash repeats the same seconds, which are 42% of the shorter job in place of 41%.
+
 ## The last iteration
 
 | Option | An undisturbed slab | A crash in a long write |

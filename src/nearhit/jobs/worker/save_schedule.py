@@ -138,12 +138,14 @@ class Schedule:
         left = (iterations - iteration) * pace
         # A crash in the last gap loses no running save, so that gap may be longer by one.
         span = max(gap + left - self.duration, (gap + left) / 2)
-        whole = self._set_up + iterations * pace
+        # Hits quicken the later iterations, and a resumed job did not see the earlier ones.
+        this_run = self._last - self._began + left
+        whole = max(this_run, self._set_up + iterations * pace)
         bearable = BEARABLE_LOSS_SECONDS if self._is_apart else BEARABLE_ON_ONE_MACHINE
         lost = max(MOST_LOST_SHARE * whole, bearable)
         restart = _NOTICING_SECONDS + self.duration + _COLD_ITERATIONS * pace
         wanted = math.ceil(span / max(lost - restart - self.duration, self.duration, pace))
-        allowance = MOST_COST_SHARE * (self._last - self._began + left) - self._spent
+        allowance = MOST_COST_SHARE * this_run - self._spent
         affordable = 1 + math.floor(allowance / self.cost)
         on_one = max(MOST_REDONE_ON_ONE_MACHINE * whole, LEAST_REDONE + self.duration)
         redone = MOST_REDONE * whole if self._is_apart else on_one
