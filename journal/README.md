@@ -49,7 +49,7 @@ the `release` that first held the entry and, if something has taken its place, `
 | --- | --- |
 | [Bugs of reuse in `recon`](bugs/reuse/README.md) | 26 |
 | [Bugs of the cache in users' solvers](bugs/own-solver/README.md) | 90 |
-| [Bugs of the cache across nodes](bugs/cache-sharing/README.md) | 20 |
+| [Bugs of the cache across nodes](bugs/cache-sharing/README.md) | 21 |
 | [Bugs of saves and offloaded state](bugs/saves/README.md) | 54 |
 | [Bugs of clusters and their teams](bugs/cluster/README.md) | 57 |
 | [Bugs of commands, batches and outputs](bugs/commands/README.md) | 74 |

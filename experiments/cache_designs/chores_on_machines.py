@@ -13,7 +13,7 @@ from unittest.mock import patch
 from benchmarks.cache import large
 from experiments.cache_designs.chore_priorities import give_way
 from nearhit.cache.remote import background
-from nearhit.cache.remote.transport import peers
+from nearhit.cache.remote.transport import link
 
 _record = large.record
 
@@ -32,7 +32,7 @@ def record(team, options, stack):
         set_process(pid := team.cluster.local_member().pids.cache, way)
         with (
             patch.object(background, "give_way_on_one_core", lambda: give_way(0, way)),
-            patch.object(peers, "_SPIN", 1.0),
+            patch.object(link, "_SPIN", 1.0),
         ):
             recorded = _record(team, options, stack)
         set_process(pid, "nice")

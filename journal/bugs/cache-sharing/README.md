@@ -6,6 +6,7 @@
 | [a-closed-clients-keys-can-be-lost](a-closed-clients-keys-can-be-lost.md) | A closed client's node keeps its small results whole, and offers its keys again when a shard regains memory | 0.5.0 | fixed |
 | [a-near-result-hid-an-identical-one](a-near-result-hid-an-identical-one.md) | Where only identical inputs hit, a client's own near entry kept it from finding another node's identical one | 0.5.0 | fixed |
 | [a-silent-mirror-hid-results](a-silent-mirror-hid-results.md) | After a long network cut, a client's copy of a hot scope hid new results for good | 0.5.0 | fixed |
+| [a-sleeping-lookup-woke-late](a-sleeping-lookup-woke-late.md) | A lookup slept while it waited for another node, and a virtual machine's idle core can take milliseconds to wake | 0.6.0 | fixed |
 | [client-of-a-dead-node-kept-a-sixteenth](client-of-a-dead-node-kept-a-sixteenth.md) | A client that connected just after its node had died kept a sixteenth of its memory for good | 0.3.0 | fixed |
 | [closed-clients-results-were-dropped](closed-clients-results-were-dropped.md) | A node dropped closed clients' results although it had the memory, and their heirs exceeded theirs | 0.5.0 | fixed |
 | [connect-needs-the-registry](connect-needs-the-registry.md) | `connect` stalled for ten seconds and raised while the registry was down | 0.3.0 | fixed |

@@ -7,6 +7,7 @@ import socket
 import time
 from collections.abc import Callable, Iterable
 
+from nearhit.cache.local.entry import DEADLINE
 from nearhit.cache.remote.transport import protocol
 from nearhit.wire import Address, Buffer, WireError, frames
 from nearhit.wire.handshake import Handshake
@@ -15,6 +16,7 @@ from nearhit.wire.seal import PayloadCheck, leaves_machine
 Sinks = Callable[[protocol.Reply], list[memoryview]]
 """Given a reply, the buffers that its payload is to fill."""
 
+_SPIN = 0.0004  # seconds
 _READ = 1 << 14
 _DISCARD = memoryview(bytearray(1 << 18))
 
@@ -164,20 +166,24 @@ class Link:
         return received
 
 
-def wait(links: Iterable[Link], deadline: float, spin: float = 0.0) -> set[int]:
+def wait(links: Iterable[Link], deadline: float, is_urgent: bool = False) -> set[int]:
     """The descriptors of the links that can advance; empty after the deadline.
 
-    For `spin` seconds it keeps its core: on a busy machine, getting one back takes milliseconds.
+    An urgent wait keeps its core at first: on a busy machine, getting one back takes milliseconds.
+    After that it gives way to others, but does not let the core fall idle, since a virtual machine
+    can take as long to wake one. A process with only one core sleeps, as its node needs that core.
     """
-    sleep_from = time.monotonic() + spin
-    poll = select.poll()
+    began, poll = time.monotonic(), select.poll()
     for link in links:
         poll.register(link.socket, link.events)
-    while (left := deadline - time.monotonic()) > 0:
+    awake = is_urgent * (DEADLINE if len(os.sched_getaffinity(0)) > 1 else _SPIN)
+    while (left := deadline - (now := time.monotonic())) > 0:
+        may_sleep = now - began >= awake
         # Milliseconds are rounded down, since a timer must not overshoot.
-        longest = int(left * 1000)
-        if ready := poll.poll(longest if time.monotonic() >= sleep_from else 0):
+        if ready := poll.poll(may_sleep * int(left * 1000)):
             return {file for file, _ in ready}
-        if left < 0.001 and time.monotonic() >= sleep_from:
+        if may_sleep and left < 0.001:
             time.sleep(0.00005)
+        elif now - began > _SPIN:
+            os.sched_yield()
     return set()

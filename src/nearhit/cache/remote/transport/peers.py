@@ -22,7 +22,6 @@ _FORGIVEN = 3  # late answers in a row before a pause
 _FIRST_PAUSE, _LONGEST_PAUSE = 0.02, 4.0
 _RETRY = 3.0  # seconds after which an unanswered link is replaced
 _IDLE = 60.0
-_SPIN = 0.0004
 _SPARE_LINKS = 4
 _WORTH_DRAINING = 1 << 20
 _RISE = 0.1
@@ -261,9 +260,9 @@ def _exchange(calls: Sequence[Call], deadline: float, patient: bool) -> None:
                 waiting[link.socket.fileno()] = call, link, link.fresh
             except OSError:
                 _broke(call, link)
-    spin = 0.0 if patient else _SPIN
+    urgent = not patient
     try:
-        while waiting and (ready := links.wait([w[1] for w in waiting.values()], deadline, spin)):
+        while waiting and (ready := links.wait([w[1] for w in waiting.values()], deadline, urgent)):
             for file in ready:
                 call, link, was_fresh = waiting[file]
                 try:
