@@ -127,7 +127,7 @@ AS_A_LAST_BIT = pytest.mark.xfail(
 
 
 @pytest.mark.parametrize("faint", [FAINT, pytest.param(3 * FAINT, marks=AS_A_LAST_BIT)])
-def test_so_does_one_whose_solve_announces_each_leg_by_itself(faint):
+def test_a_faint_half_stays_on_course_if_each_leg_is_announced_by_itself(faint):
     def in_legs(normal, data, iterations, prior):
         with (
             client("wrap", normal, 50, faint) as first,

@@ -91,14 +91,14 @@ def test_views_that_face_each_other_are_in_the_same_half(count):
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="dipping beds look alike")
 @pytest.mark.parametrize(("phantom", "arc"), [("tissue", 360.0), ("board", 180.0)])
-def test_its_rise_and_fall_are(phantom, arc):
+def test_the_rise_and_fall_of_an_untilted_wide_sample_are_found(phantom, arc):
     wide = {"phantom": phantom, "tilt": 0.0, "slices": 100, "sample_width": 1.5, "jitter": 2.0}
     simulator = Simulator(Simulation(**BOARD | wide, arc=arc))
     assert np.std(found(simulator)[0].shifts[:, 1] - simulator.shifts[:, 1]) < 0.2
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="dipping beds look alike")
-def test_so_are_those_of_an_offset_scan():
+def test_the_rise_and_fall_of_an_offset_scan_are_found():
     fields = {"phantom": "particles", "slices": 24, "height": 32, "sample_width": 1.3}
     simulator = Simulator(Simulation(**fields, tilt=0.0, axis=34.0, jitter=1.0))
     g = nearhit.Geometry(np.degrees(simulator.angles), 0, (32, 128), 32, rotation_axis=34)
@@ -174,7 +174,7 @@ def test_a_fine_mesh_in_wide_frames_keeps_no_wobble():
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="its rays leave a window's grid")
-def test_nor_does_one_under_a_slight_tilt():
+def test_a_large_mesh_is_aligned_under_a_slight_tilt():
     simulator = mesh(1, 13.0, 500, size=300, angles=64, tilt=10.0)
     assert np.std(found(simulator)[0].shifts - simulator.shifts) <= 0.1
 

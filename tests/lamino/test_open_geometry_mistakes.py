@@ -11,7 +11,7 @@ from nearhit.lamino.simulation.projector import Kind, project, shapes
 from tests.lamino.samples import balls
 from tests.lamino.views import TURN
 
-pytestmark = pytest.mark.xfail(strict=True, raises=AssertionError, reason="a known issue")
+pytestmark = pytest.mark.xfail(strict=True, raises=AssertionError, reason="the checks misjudge it")
 
 
 @pytest.mark.parametrize("seed", [22011, 22033], ids=["slab", "tilt"])

@@ -49,7 +49,7 @@ def test_a_pin_at_the_frames_side_as_the_scan_begins_or_ends_costs_no_frame(
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="it is seen as briefly as a rig")
-def test_nor_does_one_that_crosses_in_two_views(tmp_path):
+def test_a_pin_that_crosses_in_two_views_costs_none(tmp_path):
     degrees = np.arange(90) * 4.0
     lines = rod(degrees, 30, 0, 0.5) + rod(degrees, 3.3, 292, 12, 83.5)
     assert corrections_for(tmp_path / "s.h5", lines, degrees) == Corrections()

@@ -136,7 +136,7 @@ def test_fine_grains_at_a_declared_distance_are_not_doubted(solve):
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="they are as fine, and as bright")
-def test_nor_are_fine_pores(solve):
+def test_fine_pores_are_not_taken_for_fringes(solve):
     centres = np.random.default_rng(0).uniform(-1, 1, (2000, 3)) * (70, 70, 6)
     sample = np.r_[plate(), projector.shapes(projector.Kind.ELLIPSOID, centres, 1, -DENSITY)]
     assert not solve(volume_phantom(sample), declared, dose=1e6).doubts

@@ -124,7 +124,7 @@ def test_the_filter_does_not_draw_on_what_was_cropped_away(tmp_path, beside):
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="the sample's slopes hide its halo")
-def test_nor_on_a_light_holder_that_touches_the_sample(tmp_path):
+def test_the_filter_draws_on_no_light_holder_that_touches_the_sample(tmp_path):
     seen, options = views(64, 0.1, radius=0), PAGANIN | {"start_row": 40, "end_row": 48}
     clean = prepared(write(tmp_path, seen), 100, **options)
     seen[:, 48:, 32:64] += seen.max()
@@ -132,7 +132,7 @@ def test_nor_on_a_light_holder_that_touches_the_sample(tmp_path):
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="their halos' slopes cancel")
-def test_nor_on_holders_at_both_sides_of_a_thin_band(tmp_path):
+def test_the_filter_draws_on_no_holders_at_both_sides_of_a_thin_band(tmp_path):
     options = PAGANIN | {"retrieve_phase_delta_beta": 2000.0, "start_row": 28, "end_row": 32}
     clean = prepared(write(tmp_path, seen := views(64, 0.1, radius=0)), 100, **options)
     seen[:, abs(np.arange(64) - 30) > 7] += seen.max()
