@@ -15,13 +15,13 @@ the `release` that first held the entry and, if something has taken its place, `
 | --- | --- |
 | [baseline](decisions/solver/baseline.md) | The plain first version, against which the others are timed |
 | [rival-solvers](decisions/solver/rival-solvers.md) | FISTA, after a race with uncached solvers |
-| [one-rule](decisions/reuse/one-rule.md) | One rule weighs a hit's lasting error by its gain and age, so that ordinary scans hit and hidden parts keep their contrast |
-| [one-low-limit](decisions/reuse/one-low-limit.md) | Every scan now has one low limit, a result is reused once, and the narrow state and late answers are gone, which leaves about a fifth of the planes hitting |
 | [faint-features-that-no-detector-finds](bugs/reuse/faint-features-that-no-detector-finds.md) | Reuse changed faint features in plain and light parts by 20 to 90%, and a plain region by 2.7%, so the limit is now low for every scan |
-| [native-fft](decisions/solver/native-fft.md) | Our own FFT and gridding for the planes |
+| [turns](decisions/reuse/turns.md) | Even and odd planes take turns to hit, and a ledger for each plane repays the errors of its hits, which keeps faint features beside beads |
+| [incremental-gradient](decisions/iteration/incremental-gradient.md) | One machine keeps its gradient and convolves only steps, in half floats, in place of hits and a race against the clock |
+| [where-the-time-goes](decisions/iteration/where-the-time-goes.md) | The full job's time on 64 machines, phase by phase, beside the least that they could need |
+| [a-thousand-nodes](decisions/cluster/a-thousand-nodes.md) | The 2048³ job is right on 1,024 nodes and survives a lost machine, once a window bounds each machine's bytes in flight |
 | [samples-wider-than-the-detector](decisions/solver/samples-wider-than-the-detector.md) | A slightly wider grid, with a margin from a coarse solve |
-| [on-many-machines](decisions/iteration/on-many-machines.md) | On 16 to 441 machines, send fewer bytes and drop slow machines together |
-| [near-hits-for-unknown-solvers](bugs/own-solver/near-hits-for-unknown-solvers.md) | Solvers of which nothing was declared got near hits, and some ended 2 to 6% off. |
+| [planned-lives](decisions/own-solver/planned-lives.md) | A solver that declares its step gets results that serve up to four calls, under limits on the largest change of any one value |
 | [rot-showed-only-at-a-recovery](bugs/saves/rot-showed-only-at-a-recovery.md) | Damage at rest showed only at a recovery, so one rotten copy and one crash lost a save |
 
 ## Decisions
@@ -41,7 +41,7 @@ the `release` that first held the entry and, if something has taken its place, `
 | [Saving](decisions/saving/README.md) | 12 |
 | [Failures](decisions/failures/README.md) | 13 |
 | [Clusters and their machines](decisions/cluster/README.md) | 15 |
-| [The code and its tests](decisions/code/README.md) | 4 |
+| [The code and its tests](decisions/code/README.md) | 5 |
 
 ## Bugs
 

@@ -12,4 +12,4 @@ Signals have their default effect again while the arguments are read. One that c
 
 Test: `test_sigterm_ends_a_command_whose_scan_hangs_at_its_start`.
 
-**Cost.** Not timed by itself. The changelog gives what this release's fixes cost together.
+**Cost.** Not timed by itself. [This release's fixes](../../decisions/code/what-each-release-cost.md) were timed together.

@@ -15,4 +15,4 @@ At the first rate, about 1 in 100, that many clean runs prove little alone; the 
 
 **Test.** None of its own. The fault tests check each command's exit.
 
-**Cost.** Not timed by itself. The changelog gives what this release's fixes cost together.
+**Cost.** Not timed by itself. [This release's fixes](../../decisions/code/what-each-release-cost.md) were timed together.

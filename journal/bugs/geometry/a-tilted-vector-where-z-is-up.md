@@ -16,4 +16,4 @@ A lead from a review by a model. In files of the nxtomo package before version 3
 
 **Test.** `test_a_tilted_rotation_in_a_file_whose_z_is_up`.
 
-**Cost.** Not timed by itself. The changelog gives what this release's fixes cost together.
+**Cost.** Not timed by itself. [This release's fixes](../../decisions/code/what-each-release-cost.md) were timed together.

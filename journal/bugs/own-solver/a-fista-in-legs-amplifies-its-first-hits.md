@@ -35,4 +35,4 @@ If the cache had stepped aside at the end, it has not seen the path there, and r
 
 The last row also shows why no cap can save a solve in legs: the least change that a hit can make is amplified to 7%.
 
-**Tests.** `test_one_that_goes_on_far_beyond_its_length_ends_on_course_or_in_an_error`, and the expected failure `test_so_does_one_whose_solve_announces_each_leg_by_itself`.
+**Tests.** `test_one_that_goes_on_far_beyond_its_length_ends_on_course_or_in_an_error`, and the expected failure `test_a_faint_half_stays_on_course_if_each_leg_is_announced_by_itself`.

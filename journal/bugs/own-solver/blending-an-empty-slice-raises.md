@@ -12,4 +12,4 @@ The ridge of the fit followed the new input's norm, so it vanished beside stored
 
 Test: `tests/cache/test_empty_slices.py`.
 
-**Cost.** Not timed by itself. The changelog gives what this release's fixes cost together.
+**Cost.** Not timed by itself. [This release's fixes](../../decisions/code/what-each-release-cost.md) were timed together.

@@ -12,4 +12,4 @@ The independent test of clients, run by a model, found it with Debian 12's packa
 
 Test: `tests/cache/test_old_mpi4py.py`.
 
-**Cost.** Not timed by itself. The changelog gives what this release's fixes cost together.
+**Cost.** Not timed by itself. [This release's fixes](../../decisions/code/what-each-release-cost.md) were timed together.

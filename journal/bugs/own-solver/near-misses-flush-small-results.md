@@ -12,4 +12,4 @@ Codes take a unit under 1e-35 for zero, and only the inputs' range was checked. 
 
 Test: `test_near_misses_keep_results_of_any_size`.
 
-**Cost.** Not timed by itself. The changelog gives what this release's fixes cost together.
+**Cost.** Not timed by itself. [This release's fixes](../../decisions/code/what-each-release-cost.md) were timed together.

@@ -14,4 +14,4 @@ A second independent test found two more. A member of a tuple too faint for a ke
 
 Tests: `test_a_lookup_returns_what_was_put` and the four after it.
 
-**Cost.** Not timed by itself. The changelog gives what this release's fixes cost together.
+**Cost.** Not timed by itself. [This release's fixes](../../decisions/code/what-each-release-cost.md) were timed together.

@@ -12,4 +12,4 @@ Scopes digested only a record's fields. They now cover its instance attributes, 
 
 Test: `test_a_record_counts_with_all_that_it_holds`.
 
-**Cost.** Not timed by itself. The changelog gives what this release's fixes cost together.
+**Cost.** Not timed by itself. [This release's fixes](../../decisions/code/what-each-release-cost.md) were timed together.

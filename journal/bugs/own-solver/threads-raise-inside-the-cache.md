@@ -12,4 +12,4 @@ Two threads could both end a round, a location's entries were read while another
 
 Tests: `tests/cache/test_threads.py`.
 
-**Cost.** Not timed by itself. The changelog gives what this release's fixes cost together.
+**Cost.** Not timed by itself. [This release's fixes](../../decisions/code/what-each-release-cost.md) were timed together.

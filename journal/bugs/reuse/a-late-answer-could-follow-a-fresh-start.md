@@ -13,4 +13,4 @@ change. No release could reach it: an undamped solve had too low a cap for late 
 
 **Test.** `test_an_undamped_solve_has_no_late_answers` in `tests/cache/test_planner.py`.
 
-**Cost.** Not timed by itself. The changelog gives what this release's fixes cost together.
+**Cost.** Not timed by itself. [This release's fixes](../../decisions/code/what-each-release-cost.md) were timed together.

@@ -19,4 +19,4 @@ of saved states. A stored job with a larger weight may still resume.
 
 **Test.** `tests/recon/test_settled_step_and_tv.py`.
 
-**Cost.** Not timed by itself. The changelog gives what this release's fixes cost together.
+**Cost.** Not timed by itself. [This release's fixes](../../decisions/code/what-each-release-cost.md) were timed together.

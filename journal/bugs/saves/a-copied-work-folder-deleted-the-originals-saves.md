@@ -19,4 +19,4 @@ and would lose its saves. `test_a_move_to_another_file_system_leaves_no_local_sa
 
 **Test.** `test_a_copy_of_the_work_folder_leaves_the_originals_saves_alone` in `tests/recon/recovery/test_stop_signal.py`.
 
-**Cost.** Not timed by itself. The changelog gives what this release's fixes cost together.
+**Cost.** Not timed by itself. [This release's fixes](../../decisions/code/what-each-release-cost.md) were timed together.

@@ -17,7 +17,7 @@ can't tell a finished job's work folder from one that was moved or isn't mounted
 
 **Tests.** `test_the_saves_on_an_earlier_allocations_machines_are_named`. `test_and_deleted` is expected to fail.
 
-**Cost.** Not timed by itself. The changelog gives what this release's fixes cost together.
+**Cost.** Not timed by itself. [This release's fixes](../../decisions/code/what-each-release-cost.md) were timed together.
 
 **A failed attempt.** We deleted the local saves after each hand-off. `test_and_deleted` then passed, but `test_a_damaged_copy_in_the_work_folder_is_made_again` lost its save. That is worse than files that stay, so it was undone.
 

@@ -22,7 +22,7 @@ A second retest by a model found that any jump at all excused any mismatch, so o
 
 **Test.** `test_a_light_plate_under_a_stronger_beam_is_no_air`.
 
-**Cost.** Not timed by itself. The changelog gives what this release's fixes cost together.
+**Cost.** Not timed by itself. [This release's fixes](../../decisions/code/what-each-release-cost.md) were timed together.
 
 **A plate that is named as air.** An independent tester, a model, gave `--air` on a plate that absorbs 3.7%, and got 0.59 times the density. A named part was asked about only if it was always
 5% darker than the flats. Now 1% is enough, if that is 2% of the sample's attenuation and more than the beam changes within the scan. Asking whatever the beam does would stop most decaying scans a second time, after they had answered with `--air`.

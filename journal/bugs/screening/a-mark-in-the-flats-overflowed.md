@@ -14,4 +14,4 @@ Found by an independent test, run by a model, and also in 0.2.0: 4294967295 in a
 
 **Test.** `test_a_mark_in_the_flats_need_not_fit_the_projections_type`.
 
-**Cost.** Not timed by itself. The changelog gives what this release's fixes cost together.
+**Cost.** Not timed by itself. [This release's fixes](../../decisions/code/what-each-release-cost.md) were timed together.

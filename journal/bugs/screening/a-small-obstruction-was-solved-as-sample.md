@@ -17,7 +17,7 @@ and leave as abruptly. In 200 varied scans, it leaves out just those 7 views for
 
 **Tests.** `test_a_small_soft_obstruction_is_left_out`.
 
-**Cost.** Not timed by itself. It is part of the whole screening, whose time the changelog gives.
+**Cost.** Not timed by itself. It is part of the whole screening, which was [timed together](../../decisions/code/what-each-release-cost.md).
 
 ## Judging the views by their residual
 

@@ -16,4 +16,4 @@ Found by an independent test, run by a model, and also in 0.2.0. A few were solv
 
 **Test.** `test_frames_without_a_compact_sample_are_left_out`.
 
-**Cost.** Not timed by itself. The changelog gives what this release's fixes cost together.
+**Cost.** Not timed by itself. [This release's fixes](../../decisions/code/what-each-release-cost.md) were timed together.

@@ -18,4 +18,4 @@ Found by an independent test, run by a model, and also in 0.2.0. After a refill 
 
 **Test.** `test_the_air_shows_which_flats_had_the_scans_beam`.
 
-**Cost.** Not timed by itself. The changelog gives what this release's fixes cost together.
+**Cost.** Not timed by itself. [This release's fixes](../../decisions/code/what-each-release-cost.md) were timed together.

@@ -17,4 +17,4 @@ Resizing the staging memory alone changed nothing, as that generator held it too
 
 **Test.** `tests/recon/test_widening_memory.py`.
 
-**Cost.** Not timed by itself. The changelog gives what this release's fixes cost together.
+**Cost.** Not timed by itself. [This release's fixes](../../decisions/code/what-each-release-cost.md) were timed together.
