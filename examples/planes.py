@@ -16,10 +16,10 @@ STEP = 1.3  # the solvers step by 1, and the transforms along z scale a volume b
 
 
 class Scan:
-    """A full turn of `n` views, `n` pixels wide. The normal operator's norm is just under 1."""
+    """A full turn of views, `n` pixels wide. The normal operator's norm is just under 1."""
 
-    def __init__(self, n: int) -> None:
-        self.n, self.slices = n, n // 6
+    def __init__(self, n: int, slices: int = 0, views: int = 0) -> None:
+        self.n, self.slices, self.views = n, slices or n // 6, views or n
         self.planes = int(n * np.sin(TILT) + self.slices * np.cos(TILT)) // 2
         self._heights = np.arange(self.planes) / (2 * self.planes)
         angles = np.outer(self._heights * np.cos(TILT), 2 * np.pi * np.arange(self.slices))
@@ -58,7 +58,7 @@ class Scan:
         return board
 
     def _make_plan(self, number: int) -> finufft.Plan:
-        turns = np.exp(2j * np.pi * np.arange(self.n) / self.n)
+        turns = np.exp(2j * np.pi * np.arange(self.views) / self.views)
         seen = np.outer(turns, np.fft.fftfreq(self.n) + 1j * self._heights[number] * np.sin(TILT))
         seen = 2 * np.pi * seen[np.abs(seen) < 0.5].astype(np.complex64)
         plan = finufft.Plan(2, (self.n, self.n), eps=1e-4, dtype="complex64", nthreads=1)

@@ -132,7 +132,8 @@ def way_to_call(how: str, operator: Any, load: Any) -> Callable[..., np.ndarray]
 
 def inflict(fault: str | None, team: lockstep.Team) -> list[int]:
     """Pause or kill the cache process of this client's node. Returns what is left paused."""
-    member = next((m for m in team.cluster.members() if m.name == team.node), None)
+    named = (member for member in team.cluster.members() if member.name == team.node)
+    member = next(named, None) or team.cluster.local_member()
     if fault is None or member is None or member.pids.cache is None:
         return []
     os.kill(member.pids.cache, signal.SIGSTOP if fault == "pause" else signal.SIGKILL)
