@@ -29,7 +29,7 @@ the `release` that first held the entry and, if something has taken its place, `
 | Topic | Entries |
 | --- | --- |
 | [The solver](decisions/solver/README.md) | 17 |
-| [When a result may be reused](decisions/reuse/README.md) | 14 |
+| [When a result may be reused](decisions/reuse/README.md) | 15 |
 | [An iteration of `recon`](decisions/iteration/README.md) | 26 |
 | [State larger than memory](decisions/offloading/README.md) | 11 |
 | [The start and the end of a job](decisions/job/README.md) | 24 |
@@ -47,7 +47,7 @@ the `release` that first held the entry and, if something has taken its place, `
 
 | Topic | Entries |
 | --- | --- |
-| [Bugs of reuse in `recon`](bugs/reuse/README.md) | 26 |
+| [Bugs of reuse in `recon`](bugs/reuse/README.md) | 27 |
 | [Bugs of the cache in users' solvers](bugs/own-solver/README.md) | 90 |
 | [Bugs of the cache across nodes](bugs/cache-sharing/README.md) | 21 |
 | [Bugs of saves and offloaded state](bugs/saves/README.md) | 54 |

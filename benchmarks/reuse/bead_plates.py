@@ -5,9 +5,10 @@
 Each seed draws the dose and the beads' density. The features have 300 millionths of the plate's
 density. Each scan is solved in this process: exactly, and through the cache on each route.
 `incremental` is one machine's default, `whole` its `--cache on`, `rounded` the route between
-machines, and `resumed` is `rounded` with the entries lost twice. On a disk, `offloaded` takes the
-place of `rounded`, and `forgetful` that of `incremental`.
-`ended` is `rounded` too, but planned for 80 iterations and then told to end after `--iterations`.
+machines, and `fast` that on fast links. `resumed` is `rounded` going on from two saves. On a disk,
+`offloaded` takes the place of `rounded`, and `forgetful` that of `incremental`.
+`ended` is `rounded` too, but planned for 80 iterations and then told to end after `--iterations`,
+and `cut-short` is told so as it goes on from a save.
 Fails if a feature is over 10% off.
 """
 
@@ -25,6 +26,7 @@ from benchmarks.reuse.trials import Case, Outcome, Trial, on_each_core
 from nearhit.cache.policy.gates import DEFAULT_TOLERANCE
 from nearhit.engine.error_limits import CLOSING_ITERATIONS
 from nearhit.engine.settling import MOST_TO_SETTLE
+from nearhit.jobs.worker.saving import NOTICE_STEPS
 from nearhit.scans.volumes.drift import CONTRAST_LIMIT
 
 KINDS = {
@@ -36,7 +38,8 @@ KINDS = {
     "large": {"size": 512, "angles": 256, "slices": 128},
     "huge": {"size": 1024, "angles": 384, "slices": 256},
 }
-ROUTES = ("whole", "rounded", "incremental", "offloaded", "forgetful", "resumed", "ended", "auto")
+_NEAR = ("whole", "incremental", "forgetful")
+ROUTES = (*_NEAR, "rounded", "fast", "offloaded", "resumed", "ended", "cut-short", "auto")
 _USUAL_COUNTS = ("small=400", "deep=120", "cube=60")
 _CONTRAST = 3e-4
 _RESUMED_AFTER = (23, 50)  # iterations
@@ -56,15 +59,19 @@ def solve_on_route(trial: Trial, route: str, cores: int = 1) -> tuple[np.ndarray
     """The cached volume, and its share of hits."""
     problem = trial.problem(auto=route in ("incremental", "forgetful"))
     banded = route in ("offloaded", "forgetful")
-    if planned := {"ended": 80, "auto": MOST_TO_SETTLE}.get(route):
+    if planned := {"ended": 80, "cut-short": 80, "auto": MOST_TO_SETTLE}.get(route):
         problem = msgspec.structs.replace(problem, iterations=planned, tolerance=DEFAULT_TOLERANCE)
-    streamed = route in ("rounded", "resumed", "ended", "auto", "offloaded")
-    with one_node(problem, trial.survey, trial.data_term, streamed, None, cores, banded) as engine:
+    told_at = trial.case.iterations - CLOSING_ITERATIONS
+    saves = {"resumed": _RESUMED_AFTER, "cut-short": (told_at,)}.get(route, ())
+    way = route not in _NEAR, None, cores, banded, route == "fast"
+    with one_node(problem, trial.survey, trial.data_term, *way) as engine:
 
         def disturb(iteration: int) -> None:
-            if route == "resumed" and iteration in _RESUMED_AFTER:
+            if iteration + NOTICE_STEPS in saves:
+                engine.clear_debts()
+            if iteration in saves:
                 engine.stop()
-            if planned and iteration == trial.case.iterations - CLOSING_ITERATIONS:
+            if planned and iteration == told_at:
                 engine.set_length(0)
 
         hits = engine.run(disturb).hit_rate
@@ -89,7 +96,7 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("counts", nargs="*", default=_USUAL_COUNTS, help=f"of {', '.join(KINDS)}")
     parser.add_argument("--seed", type=int, default=0, help="of each kind's first scan")
-    parser.add_argument("--routes", nargs="+", choices=ROUTES, default=list(ROUTES[:3]))
+    parser.add_argument("--routes", nargs="+", choices=ROUTES, default=[*ROUTES[:2], "rounded"])
     parser.add_argument("--at-once", type=int, help="scans; by default one for each core")
     parser.add_argument("--cores", type=int, default=1, help="for each scan")
     parser.add_argument("--contrast", type=float, default=_CONTRAST, help="of the features")

@@ -53,12 +53,14 @@ def one_node(
     memory: int | None = None,
     cores: int = 1,
     banded: bool = False,
+    fast_links: bool = False,
 ) -> Iterator[Engine]:
     """With `streamed`, misses are decided early and sent from within the step.
 
     If `banded`, it solves as it would on a disk, but keeps its arrays in memory, which is quicker.
     """
-    hardware = Hardware([cores], is_limited=streamed or memory is not None)
+    is_limited = streamed or memory is not None
+    hardware = Hardware([cores], is_limited=is_limited, has_fast_links=fast_links)
     mesh, budget = Mesh(0, ["one"]), budget_of(problem, 1, cores, memory)
     if banded:
         thick = {"window": 1 << 24, "band_rows": 64, "stack_block": 1 << 30, "streams": 0}

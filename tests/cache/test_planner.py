@@ -55,7 +55,7 @@ def planned(
     gate = Gate(MAY_REST)
     gate.detail = detail * 0.2 * SIZE**0.5
     planners = [Planner(gate, tolerance, momentum, 1.0, allowance, links) for _ in "ab"]
-    ledger, answers, found, last = KeyLedger((PLANES, SIZE)), np.zeros((2, PLANES)), {}, 0
+    ledger, answers, found, last = KeyLedger((PLANES, SIZE)), np.zeros((4, PLANES)), {}, 0
     for iteration in range(1, ITERATIONS):
         x, planned_early = inputs(iteration).astype(np.float32), planners[0].early
         shares = zip(planners, np.split(x, 2, 1), (answers, 0 * answers), strict=True)
@@ -72,7 +72,7 @@ def planned(
         found[iteration] = Round(apart / scale, missed, caught_up, plans)
         ledger = KeyLedger(x.shape) if plans[0].fresh else ledger
         sent = ledger.settle(plans[-1].turn, x, x - last) if plans[-1].turn else np.zeros(PLANES)
-        answers, last = 0.01 * np.array([sent, np.vecdot(x, x) * missed]), x
+        answers, last = 0.01 * np.array([sent, np.vecdot(x, x) * missed, 0 * sent, 0 * sent]), x
     return found, planners[0].audits
 
 

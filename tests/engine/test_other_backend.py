@@ -81,7 +81,7 @@ class InPlace(Exact):
 
     def convolve(self, more):
         operator, work = self.operator, self.operator.work
-        self.answers = np.zeros((2, len(work)))
+        self.answers = np.zeros((4, len(work)))
         if not more:
             return
         operator.z.forward(self.ahead, operator.every_plane, inputs := np.empty_like(work))

@@ -159,3 +159,19 @@ def test_the_last_save_travels_once_there_is_cause(solved, cause):
         solved.now[0] += cause == "long writing"
         solved.saving._idle.wait(0.1)
     assert solved.saving.saved[-1] == ITERATIONS
+
+
+@pytest.mark.parametrize(
+    ("every", "wanted", "saved"),
+    [(None, [3, 20], [5, 22]), (1, [1, 2, 3], [1, 2, 3]), (4, [4, 6, 8], [4, 8]), (None, [29], [])],
+)
+def test_a_save_waits_for_debts_unless_it_was_announced(every, wanted, saved, monkeypatch):
+    monkeypatch.setattr(Team, "of", lambda _: Team([], [], []))
+    saving = Saving(Mock(team=[]), Mock(rank=0), [], 30, every, arrays_of(8))
+    cleared, made = {1, 2} if saving.announces(0) else set(), []
+    for iteration in range(1, 31):
+        decided = module.Order.STATE if iteration in wanted else module.Order.NONE
+        order = saving.when_clear(decided, iteration, owes=iteration not in cleared)
+        cleared |= {iteration + module.NOTICE_STEPS} if order.NOTICE in order else set()
+        made += [iteration] * (order.STATE in order)
+    assert made == saved

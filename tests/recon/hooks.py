@@ -117,7 +117,7 @@ def install(
         backend, struck = self.backend, Path(folder, f"struck-{done}")
         if self.team.rank == 0:
             with open(Path(folder, "steps"), "a") as file:
-                facts = {"convolves": backend.planes.operator.convolves}
+                facts = {"convolves": backend.planes.operator.convolves, "owes": self.owes}
                 print(json.dumps({"done": done, **facts}), file=file)
             if done in fail and (again or not struck.exists()):
                 struck.touch()

@@ -11,6 +11,7 @@
 | [a-recovered-job-changed-its-way-of-solving](a-recovered-job-changed-its-way-of-solving.md) | A job whose registry was lost could go on exactly from a state that only the cache can use | 0.3.0 | fixed |
 | [a-resumed-job-went-back-into-the-cache](a-resumed-job-went-back-into-the-cache.md) | A job that had left the cache took one rounded step through it after each resume | 0.3.0 | Replaced: Its fix, by [one-rule](../../decisions/reuse/one-rule.md) |
 | [a-short-incremental-solve-kept-its-errors](a-short-incremental-solve-kept-its-errors.md) | One machine's default changed faint features by up to 24% in a solve of 10 iterations, so a short one now ends with exact steps | 0.6.0 | fixed |
+| [dense-parts-overflowed-their-codes](dense-parts-overflowed-their-codes.md) | The codes' width followed the planes' mean size, so pieces beside dense beads were rounded up to 24 times as coarsely as allowed | 0.6.0 | fixed |
 | [faint-contrast-had-no-room](faint-contrast-had-no-room.md) | Faint features' contrast came close to its limit, and passed it in small scans | 0.3.0 | Replaced: Its fix, by [one-rule](../../decisions/reuse/one-rule.md) |
 | [faint-features-that-no-detector-finds](faint-features-that-no-detector-finds.md) | Reuse changed faint features in plain and light parts by 20 to 90%, and a plain region by 2.7%, so the limit is now low for every scan | 0.5.0 | open |
 | [features-under-the-noise](features-under-the-noise.md) | Features far under the noise changed by over 10%, through ringing, early hits and the narrow state; such scans now get lower limits | 0.4.0 | fixed |

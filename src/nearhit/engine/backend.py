@@ -117,8 +117,8 @@ class OffloadedPasses(Protocol):
     def step(self, done: int, shortening: float, coming: Rounding | None) -> Sums:
         """As in `ExactPasses`. It makes the planes for any `coming` iteration on its way."""
 
-    def measure(self) -> tuple[float, bool]:
-        """The squares of this node's answers for the last step, and whether it has met damage."""
+    def measure(self) -> tuple[np.ndarray, bool]:
+        """The last step's `Measures.answers`, and whether this node has met damage."""
 
     def drain(self) -> None:
         """As in `CachedPasses`."""

@@ -54,6 +54,7 @@ class Engine:
         self._start: Start | None = None
         self._turns = 0  # the steps in a row that have turned back
         self._is_judged = False
+        self._clearing: set[int] = set()  # the steps that are to repay all debts, counted from 0
 
     @property
     def last_iteration(self) -> int:
@@ -153,9 +154,27 @@ class Engine:
         tally.iteration_seconds.append(time.perf_counter() - began)
         return votes
 
+    @property
+    def owes(self) -> bool:
+        """Whether the states have errors that only these solves' entries can repay.
+
+        A solve that went on from the states alone would keep them as a velocity.
+        """
+        return any(s.owes for s in self.solves if isinstance(s, CachedSolve | OffloadedSolve))
+
+    def clear_debts(self) -> None:
+        """Between two steps: owe nothing after two more. The first has been planned already."""
+        self._clearing.add(self.iteration - self.tally.discarded + 1)
+        for solve in self.solves:
+            if isinstance(solve, CachedSolve):
+                solve.planner.plan_again()
+
     def wind_down(self) -> bool:
-        """Have the next step send no planes ahead. Could it `stop` now without wasting any?"""
-        return all([solve.wind_down() for solve in self.solves if isinstance(solve, CachedSolve)])
+        """Get ready to `stop`. Could it now, without dropping debts or wasting planes?"""
+        are_idle = [solve.wind_down() for solve in self.solves if isinstance(solve, CachedSolve)]
+        if not (is_ready := all(are_idle) and not self.owes):
+            self.clear_debts()
+        return is_ready
 
     def restart(self) -> None:
         """Discard the iterations so far."""
@@ -206,7 +225,7 @@ class Engine:
             pays = not is_near or payoff.gains_from_increments(problem, self._survey)
             if pays and (backend.steps_on_disk or not is_near):
                 kind = OffloadedSolve if backend.steps_on_disk else CachedSolve
-                return kind(problem, self._survey, backend, self.team, number, step)
+                return kind(problem, self._survey, backend, self.team, number, step, self._clearing)
             if pays:
                 passes = backend.incremental(number, step, stiff_planes(g := problem.geometry))
                 return IncrementalSolve(passes, g.convolved_planes, problem.iterations)
@@ -286,6 +305,7 @@ class Engine:
     def _reset(self) -> None:
         self.stop()
         self._turns = 0
+        self._clearing.clear()
         self.backend.reset(self._start)
 
     def _added_to(self, earlier: Tally) -> Tally:

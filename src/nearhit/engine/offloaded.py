@@ -8,11 +8,12 @@ See `journal/decisions/offloading/no-ledger-on-disk.md`.
 """
 
 import math
+from collections.abc import Container
 
 import numpy as np
 
 from nearhit.cache.local.codes import STEPPED_WIDTHS
-from nearhit.cache.policy.rounding import WHOLE, Bits, fewest_bits, first_within
+from nearhit.cache.policy.rounding import WHOLE, Bits, fewest_bits, first_within, widened
 from nearhit.cache.turns.allowance import Moment
 from nearhit.cache.turns.ledger import Momenta, repayment_of
 from nearhit.cache.turns.planner import WEAK_DAMPING, stepped_room
@@ -45,17 +46,19 @@ class OffloadedSolve(EveryPlane):
         team: Team,
         number: int,
         step: Step,
+        clearing: Container[int],
     ) -> None:
         super().__init__((g := problem.geometry).convolved_planes)
         may_forget = problem.cache_must_pay and payoff.gains_from_increments(problem, survey)
         self.passes = backend.offloaded(number, step, may_forget)
         self._problem, self._survey, self._weight = problem, survey, problem.tv_weights[number]
-        self._backend, self._team = backend, team
+        self._backend, self._team, self._clearing, self.owes = backend, team, clearing, False
         self._allowance = error_limits.allowance(problem, survey, self._weight)
         self._norm = backend.lipschitz * math.cos(g.tilt)
         self._to_plane = math.sqrt(math.cos(g.tilt) / g.convolved_planes)
         self._change = 0.0  # this node's, in the last step
         self._sent: list[float] = []  # the planes' root mean square, of the last two steps
+        self._peaks = np.zeros((2, self._planes))  # of the last step's codes, as `widened` has them
         self._gain = 1.0  # how much of a step the operator has passed on
         self._density, self._density_due, self._is_damaged = 0.0, _FIRST_DENSITY, False
         self._used: Rounding | None = None  # by the last step
@@ -68,14 +71,16 @@ class OffloadedSolve(EveryPlane):
         self._made = self._rounding(Moment(done + 1, left)) if left >= 0 else None
         sums = self.passes.step(done, shortening, self._made)
         self._change = sums.change
-        self.count_step(is_near=bool(self._used and not self._used.is_refresh))
+        self.count_step(is_near := bool(self._used and not self._used.is_refresh))
+        self.owes = is_near and self.passes.carries and done not in self._clearing
         return sums
 
     def measure(self) -> np.ndarray:
-        return np.array([self._change, *self.passes.measure()])
+        squares, damaged = self.passes.measure()
+        return np.r_[self._change, squares[0].sum(), damaged, squares[2:].ravel()]
 
     def judge(self, total: np.ndarray, done: int, iterations: int) -> None:
-        change, answers, damaged = total
+        (change, answers, damaged), self._peaks = total[:3], np.sqrt(total[3:]).reshape(2, -1)
         self._is_damaged |= bool(damaged)
         if self._used and not self._used.is_refresh and self._sent and self._sent[-1] and answers:
             self._gain = math.sqrt(answers / self._planes) / (self._norm * self._sent[-1])
@@ -99,7 +104,8 @@ class OffloadedSolve(EveryPlane):
         """For the planes of that iteration, whose step is taken to be as long as the last."""
         passes, allowance = self.passes, self._allowance
         step = self._sent[-1] if self._sent else math.inf
-        errors = allowance.errors(np.array([step]), at, step)[:, 0]
+        clears = passes.carries and at.iteration in self._clearing
+        errors = allowance.errors(np.array([step]), at, step, clears)[:, 0]
         inputs, allowed = errors.tolist()
         is_drifting = not passes.carries or allowance.damping < WEAK_DAMPING
         is_due = is_drifting and is_refresh(at.iteration, self._problem.iterations)
@@ -111,11 +117,12 @@ class OffloadedSolve(EveryPlane):
             error = allowed * min(on_inputs, _SHARE_FOR_ANSWERS / self._gain)
             bits = min(first_within(_FORGETFUL_WIDTHS, step, error), _FORGETFUL_WIDTHS[-1])
             return Rounding(Bits(bits, bits), allowed)
-        repayment = repayment_of(Momenta.at(at.iteration, momentum))
+        repayment = repayment_of(Momenta.at(at.iteration, momentum), clears)
         if not self._sent:
             return Rounding(Bits(*[STEPPED_WIDTHS[-1]] * 2), repayment=repayment)
         widths = fewest_bits(step / inputs, step * self._gain / allowed, allowed=1.0)
+        stepped = np.outer([inputs, allowed * self._norm], np.ones(self._planes))
+        widths = widened(widths, self._peaks, stepped)
         if not passes.crosses_links:
             return Rounding(widths, allowed, None, repayment)
-        stepped = np.outer([inputs, allowed * self._norm], np.ones(self._planes))
         return Rounding(stepped_room(widths), allowed, stepped, repayment)

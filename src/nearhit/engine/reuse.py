@@ -6,6 +6,7 @@ get the misses' answers -> agree that no entry is damaged -> step, and send the 
 
 import logging
 import math
+from collections.abc import Container
 
 import numpy as np
 
@@ -27,7 +28,10 @@ _WORTH_MEASURING = 10  # iterations that are left to be rounded by the volume's 
 
 
 class CachedSolve:
-    """Has the backend compute only the planes that miss. Every method is collective."""
+    """Has the backend compute only the planes that miss. Every method is collective.
+
+    The steps whose numbers, counted from 0, are in `clearing` repay all its debts.
+    """
 
     def __init__(
         self,
@@ -37,6 +41,7 @@ class CachedSolve:
         team: Team,
         number: int,
         step: Step,
+        clearing: Container[int],
     ) -> None:
         g, weight = problem.geometry, problem.tv_weights[number]
         assert problem.tolerance is not None
@@ -52,7 +57,10 @@ class CachedSolve:
             allowance=self._allowance,
             cross_links=passes.crosses_links,
             has_trends=passes.has_trends,
+            clearing=clearing,
         )
+        self.owes = False
+        """Whether the last step has left errors that the next ones are to repay."""
         self._team, self._timer, self._planes = team, backend.timer, g.convolved_planes
         self._backend, self._geometry = backend, g
         self._density_due = 2  # iterations
@@ -67,6 +75,8 @@ class CachedSolve:
         plans = self._compute_misses()
         self._steps, self._steps_from_zero = self._steps + 1, self._steps_from_zero + from_zero
         self._near_misses += sum(len(plan.missed) for plan in plans if plan.bits.inputs < WHOLE)
+        turns = [plan.turn for plan in plans if plan.turn and not plan.turn.clears]
+        self.owes = any(self.passes.rounds or turn.keeps_dues.any() for turn in turns)
         self._early = self.planner.early
         return self.passes.step(done, shortening, self._early)
 

@@ -233,3 +233,13 @@ def test_damage_between_the_check_and_the_step_needs_no_rollback(tmp_path, monke
     simulate(tmp_path / "scan.h5", size=32, slices=8)
     hooks.use(monkeypatch, tmp_path, "streamed", damage=(3,), unseen=True)
     assert not solve(tmp_path, "volume.h5", slices=8, iterations=6, save_every=2).recoveries
+
+
+@every_way
+def test_no_save_owes_debts_though_the_steps_before_it_do(way, tmp_path, monkeypatch):
+    write_scan(simulator := simulator_of(Case("chip", 48)), tmp_path / "scan.h5")
+    hooks.use(monkeypatch, tmp_path, way, early_hits=True)
+    job = {"slices": simulator.slices, "rotation_axis": simulator.axis, "save_every": 10}
+    solve(tmp_path, "cached.h5", tolerance=1.0, **job)
+    owes = {step["done"]: step["owes"] for step in hooks.steps(tmp_path)}
+    assert owes[19] and not owes[10] and not owes[20]

@@ -43,6 +43,7 @@ from nearhit.team.stacks import InMemory, OnDisk, Stack
 from nearhit.team.trip import Layout, Waves
 
 _LEAST_MESSAGE = 128 << 10
+_SAMPLED_ROWS = 8  # a plane's peak is sought in one of so many, which differ from plane to plane
 _SMALL_BITS = 8
 _SMALL_FROM_MOMENTUM = 0.8
 """Such answers are convolved in 16 bits, which loses less than floats do of a whole plane."""
@@ -245,6 +246,8 @@ class CodedMisses(Misses):
         self._width, self._slots = piece_width(g.n), slots_of(self.planes, g.convolved_planes)
         self._units = None if stepped is None else (stepped * math.sqrt(6) / g.n).astype("f4")
         self._use_bits(bits)
+        self.squares = np.zeros((4, g.convolved_planes))
+        """For each plane that this node has answered, as `Planner.measure` takes them."""
 
     def stream(self, spare: Sequence[np.ndarray] = ()) -> None:
         with self._packed():
@@ -287,7 +290,7 @@ class CodedMisses(Misses):
         tables: list[np.ndarray],
         *more: Any,
         is_small: bool = False,
-    ) -> tuple[float, float]:
+    ) -> None:
         """As `owed.answer`, whose arguments from the notes on are the `more`."""
         operator, (kernel, *owing) = self._node.operator, tables
 
@@ -302,7 +305,11 @@ class CodedMisses(Misses):
         if not operator.convolves:
             operate = owed.on_array(apply, scratch("pieces", (len(source), self._width)))
         codes = self._of_plane(INPUTS, source, plane), self._of_plane(ANSWERS, target, plane)
-        return owed.answer(operate, *codes, owing[0] if owing else None, *more)
+        rows = slice(plane % _SAMPLED_ROWS, None, _SAMPLED_ROWS)
+        sent = codes[INPUTS].peak(rows)  # before the answer takes its place
+        squares = owed.answer(operate, *codes, owing[0] if owing else None, *more)
+        peaks = np.array([sent, codes[ANSWERS].peak(rows)]) * self._local.geometry.n
+        self.squares[:, plane] = *squares, *peaks**2 / 6
 
 
 class NearMisses(CodedMisses):
@@ -322,8 +329,6 @@ class NearMisses(CodedMisses):
             entries.trends.forget()
         if entries.trends and plan.stepped is not None:
             self._guesses = Guesses(entries.trends, plan)
-        self.squares = np.zeros((2, local.geometry.convolved_planes))
-        """Of each answer that this node has made, and of its result."""
         self.when_busy: list[Callable[[], None]] = []
         """Each plane that this node begins to work on calls one of these, while they last."""
 
@@ -362,8 +367,7 @@ class NearMisses(CodedMisses):
         is_small = self._bits.answers <= _SMALL_BITS and not self.plan.fresh
         is_small &= self._turn.momenta.now >= _SMALL_FROM_MOMENTUM
         try:
-            squares = self._answer(plane, source, target, tables, *more, is_small=is_small)
-            self.squares[:, plane] = squares
+            self._answer(plane, source, target, tables, *more, is_small=is_small)
         except Damaged:  # the answer lacks only what an earlier one's rounding lost
             self._entries.met_damage = True
         self.check()

@@ -51,7 +51,7 @@ class Offloaded:
         )
         self.remainders = [local.allocate(declared.remainders)] if self.carries else []
         self.owed = table(declared.owed) if self.carries else {}
-        self.met_damage, self._squares = False, np.zeros(count)
+        self.met_damage, self._squares = False, np.zeros((4, count))
         note = partial(setattr, weakref.proxy(self), "met_damage", True)
         local.store.pager.forgive([*self.remainders, *self.owed.values()], note)
         self._made: _Planes | None = None  # by the last step
@@ -88,9 +88,9 @@ class Offloaded:
             made.send_the_rest()
         return sums
 
-    def measure(self) -> tuple[float, bool]:
+    def measure(self) -> tuple[np.ndarray, bool]:
         found, self.met_damage = self.met_damage, False
-        return float(self._squares.sum()), found
+        return self._squares, found
 
     def drain(self) -> None:
         self._stepper.finish(self._made)
@@ -119,7 +119,7 @@ class _Planes(CodedMisses):
     ) -> None:
         bits = Bits(max(rounding.bits), rounding.bits.answers)  # those must fit their inputs' place
         super().__init__(local, node, None, solve.owed, bits, rounding.stepped)
-        self.rounding, self._solve, self.squares = rounding, solve, np.zeros(len(self.planes))
+        self.rounding, self._solve = rounding, solve
         self._update, self._remainders = solve.lost.update(), None
         if rounding.is_refresh:
             solve.lost.forget()
@@ -160,7 +160,7 @@ class _Planes(CodedMisses):
     ) -> None:
         more = self._solve.notes[plane], self.rounding.is_refresh, self.rounding.repayment
         try:
-            self.squares[plane], _ = self._answer(plane, source, target, tables, *more)
+            self._answer(plane, source, target, tables, *more)
         except Damaged:  # the answer lacks only what an earlier one's rounding lost
             self._solve.met_damage = True
 

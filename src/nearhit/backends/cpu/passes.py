@@ -221,7 +221,7 @@ class Cached:
         return stepper.step(done, shortening, gradient, unit, self)
 
     def measure(self) -> Measures:
-        answers = np.zeros((2, self._local.geometry.convolved_planes))
+        answers = np.zeros((4, self._local.geometry.convolved_planes))
         for misses in self._used:
             answers += misses.squares
         self._used = []

@@ -129,7 +129,7 @@ class CardCached:
         self.key_size = 2 * self._node.kernels.sketch.size
         self._plan: CardPlan | None = None  # of the coming step
         self._keys: np.ndarray | None = None
-        self._answers = np.zeros((2, self._local.geometry.convolved_planes))
+        self._answers = np.zeros((4, self._local.geometry.convolved_planes))  # it has no peaks
 
     def convolve(self, more: Plan | None) -> None:
         with self._local.timed("gpu"):
@@ -155,7 +155,7 @@ class CardCached:
             keys = self._new_keys()
             self._fista.step(done, shortening, results, entries.result_checks.array, keys)
             entries.close()
-            self._keys, self._answers[:] = card.download_soon(keys)(), entries.squares.values().T
+            self._keys, self._answers[:2] = card.download_soon(keys)(), entries.squares.values().T
         entries.check(plan)
         return Sums(*self._fista.sums.values().tolist())
 

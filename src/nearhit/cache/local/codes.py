@@ -30,6 +30,7 @@ _OPEN, _SEND, _ANSWER, _ADD, _PAY = range(5)
 _NO_TREND = None, None
 _NO_CODES = 0, None, None, None, _NO_TREND
 _SQUEEZED_SLACK = 512
+_UNIT_IN_HEAD = 0x7FFE  # the upper half of a float, without two flags
 _FIRST = np.zeros(1, np.int32)
 _NO_ENDS = np.empty(0, np.int64)
 _codes = import_module(f"nearhit.cache.native._codes{_codes4.most_lanes()}")
@@ -99,6 +100,18 @@ class Codes(NamedTuple):
     Readers need not know the units."""
     trend: tuple = _NO_TREND
     """From `Update.trend`, for stepped codes. Each piece may then be written or read only once."""
+
+    def peak(self, rows: slice) -> float:
+        """A bound on what has been coded in these rows, from their units. Floats have none."""
+        if self.bits == WHOLE:
+            return math.inf
+        words = self.array[:, rows].view(np.int16)
+        pieces = words.reshape(*words.shape[:2], math.ceil(self.width / PIECE), 1 + 8 * self.bits)
+        unit = np.int32((pieces[..., 0] & _UNIT_IN_HEAD).max(initial=0)) << 16
+        level = 2 ** (self.bits - 1)
+        if self.units is not None and self.bits == STEPPED_WIDTHS[-1]:  # they seldom fill that room
+            level = max(int(pieces[..., 1:].max(initial=0)), -int(pieces[..., 1:].min(initial=0)))
+        return level * float(unit.view(np.float32))
 
     def reader(self, also: Port | None = None) -> Port:
         """Gives their values, plus those of another reader."""

@@ -25,6 +25,9 @@ _IN_LONGER_SOLVES = 2
 _WHITE_GAIN = 0.22  # that which an input's rounding meets
 _OWN_SHARE = 0.12  # of an input's difference: the most that its rounding may lose
 _WEAKEST_DAMPING = 0.01
+_TO_CLEAR = 1 / 8
+"""A factor on the error of an answer that clears its debts, since that error may never be repaid.
+See `journal/decisions/reuse/clearing-debts-before-a-save.md`."""
 
 
 class Moment(NamedTuple):
@@ -54,7 +57,9 @@ class Allowance:
     is_blind: bool = False
     """Whether much of an input is unseen, and so keeps what rounding adds."""
 
-    def errors(self, distance: np.ndarray, at: Moment, step: float) -> np.ndarray:
+    def errors(
+        self, distance: np.ndarray, at: Moment, step: float, clears: bool = False
+    ) -> np.ndarray:
         """What rounding may lose of entries' changes of these norms, and of their answers.
 
         `step` is the root mean square over the locations. The operator weakens an input's error.
@@ -64,4 +69,4 @@ class Allowance:
         allowed *= (_BLIND if self.is_blind else 1.0) * max(self.damping, _WEAKEST_DAMPING)
         answers = np.broadcast_to(allowed, distance.shape)
         inputs = np.minimum(answers / _WHITE_GAIN, _OWN_SHARE * distance)
-        return np.array([inputs, answers])
+        return np.array([inputs, answers * (_TO_CLEAR if clears else 1)])

@@ -55,10 +55,13 @@ class Momenta(NamedTuple):
         return cls(*(momentum(max(iteration - back, 0)) for back in range(3)))
 
 
-def repayment_of(momenta: Momenta, leads: bool = False, has_rested: bool = False) -> Repayment:
+def repayment_of(
+    momenta: Momenta, clears: bool, leads: bool = False, has_rested: bool = False
+) -> Repayment:
     """For a location's answer. What was owed during a rest counts for that iteration too."""
     now, last, _ = (1 - _FADING * (1 - each) for each in momenta)
-    share = float(np.interp(momenta.now, *_REPAID)) * (_REPAID_IN_A_LEAD if leads else 1)
+    share = 1.0 if clears else float(np.interp(momenta.now, *_REPAID))
+    share *= _REPAID_IN_A_LEAD if leads else 1
     return Repayment(share, now * last, now) if has_rested else Repayment(share, now, 0.0)
 
 
@@ -72,6 +75,8 @@ class Turn(NamedTuple):
     """Both in the iteration before."""
     momenta: Momenta
     transient: float
+    clears: bool = False
+    """Whether it leaves next to no debts, so that the solve could go on from its state alone."""
 
     @property
     def needs_push(self) -> np.ndarray:
@@ -83,7 +88,8 @@ class Turn(NamedTuple):
         return np.asarray(self.leads | self.has_led)
 
     def repayment(self, location: int) -> Repayment:
-        return repayment_of(self.momenta, self.leads[location], self.has_rested[location])
+        leads, has_rested = self.leads[location], self.has_rested[location]
+        return repayment_of(self.momenta, self.clears, leads, has_rested)
 
     def trend_factors(self, fresh: bool) -> np.ndarray:
         """As `Update.trend` takes them: float32 `[inputs or answers, location, 3]`.

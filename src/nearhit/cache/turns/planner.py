@@ -12,7 +12,7 @@ tolerance, or over the gate's budget, then misses after all and repays its debt.
 """
 
 import math
-from collections.abc import Callable
+from collections.abc import Callable, Container
 from functools import lru_cache
 from typing import NamedTuple
 
@@ -82,7 +82,8 @@ class Planner:
     `momentum` gives that at the end of an iteration, and `norm` is the operator's. Misses are
     rounded within the `allowance`, if there is one, and to steps if they `cross_links`, whose ends
     may keep trends.
-    Unrounded steps go past the entries while none could lead.
+    Unrounded steps go past the entries while none could lead. In the iterations that are in
+    `clearing` when they are planned, every location misses and repays all that it owes.
     """
 
     def __init__(
@@ -94,6 +95,7 @@ class Planner:
         allowance: Allowance | None = None,
         cross_links: bool = False,
         has_trends: bool = False,
+        clearing: Container[int] = (),
     ) -> None:
         self.hits: list[np.ndarray] = []
         self.audits: list[tuple[int, float]] = []
@@ -101,7 +103,7 @@ class Planner:
         self.early: Plan | None = None
         """The plan for the iteration after the one that was judged last."""
         self._gate, self.tolerance, self._norm = rests, tolerance, norm
-        self._momentum = lru_cache(4)(momentum)
+        self._momentum, self._clearing = lru_cache(4)(momentum), clearing
         self._allowance, self._cross_links, self._has_trends = allowance, cross_links, has_trends
         self._count = count = len(rests.may_rest)
         self._none = np.zeros(count, bool)
@@ -119,8 +121,8 @@ class Planner:
     def measure(self, keys: np.ndarray, answers: np.ndarray) -> np.ndarray:
         """This node's share of the sum, given its share of the `keys` of the coming inputs.
 
-        For each location, `answers` has the squared norms of the last iteration's answer and of its
-        result, on its owner alone.
+        For each location, `answers` has four squares of the last iteration, on its owner alone: the
+        norms of its answer and of its result, and the two peaks that `rounding.widened` takes.
         """
         with np.errstate(all="ignore"):
             orders = differences(keys, self._keys, gate.HISTORY - 1)
@@ -143,7 +145,8 @@ class Planner:
         digests, nodes = total[-2:]
         if digests != self._digest * nodes:
             raise Damaged("the nodes' plans did not match")
-        own, gap, step, roughness, sent, change, size = np.sqrt(total[:-2]).reshape(-1, self._count)
+        norms = np.sqrt(total[:-2]).reshape(-1, self._count)
+        (own, gap, step, roughness, sent, change, size), self._peaks = norms[:-2], norms[-2:]
         self._learn(iteration - 1, sent, change, size)
         scale = math.sqrt(np.mean(own**2)) if 1e-12 < own.max() < 1e17 else math.nan
         least = ROUNDING * own  # keys can't show that a distance is under their own rounding
@@ -168,8 +171,12 @@ class Planner:
         self.hits.pop()
         plan = self._plan_afresh(self._inputs.at)
         self._count_in(plan.turn, fresh=True)
-        self.early = self.early and self._plan_early()
+        self.plan_again()
         return plan
+
+    def plan_again(self) -> None:
+        """Make any early plan anew. None of its misses may have been sent."""
+        self.early = self.early and self._plan_early()
 
     @property
     def _steps(self) -> np.ndarray:
@@ -203,7 +210,8 @@ class Planner:
 
     def _decide(self, inputs: _Inputs) -> Plan:
         (iteration, left), last = inputs.at, self._turn
-        rests = last.leads & self._may_rest(inputs) if last else self._none
+        clears = iteration in self._clearing
+        rests = last.leads & self._may_rest(inputs) if last and not clears else self._none
         able = inputs.smooth.to_lead & (inputs.step <= inputs.radius) & (left > 0)
         able &= able.mean() >= _LEAST_LEADING
         may_lead = self._gate.is_open(inputs.at, _WARMING)
@@ -212,15 +220,16 @@ class Planner:
         if not last and iteration != 1:  # no code has the bits for a whole volume that has settled
             return self._plan_afresh(inputs.at)
         if not last:
-            return self._plan(~self._none, self._fresh_turn(inputs.at), inputs)._replace(fresh=True)
+            first = self._fresh_turn(inputs.at, clears)
+            return self._plan(~self._none, first, inputs)._replace(fresh=True)
         is_undamped = self._allowance and self._allowance.damping < WEAK_DAMPING
         if is_undamped and self._since_fresh >= _LONGEST_UNDAMPED:
             return self._plan_afresh(inputs.at)
         leads = able & (np.arange(iteration, iteration + self._count) % 2 == 0)
-        leads &= iteration >= gate.FIRST_LEAD
+        leads &= iteration >= gate.FIRST_LEAD and not clears
         transient = TRANSIENT if (leads | last.leads).any() else 0.0
         momenta = Momenta.at(iteration, self._momentum)
-        turn = Turn(rests, leads, last.rests, last.leads, momenta, transient)
+        turn = Turn(rests, leads, last.rests, last.leads, momenta, transient, clears)
         return self._plan(~rests, turn, inputs)
 
     def _plan(self, missed: np.ndarray, turn: Turn, inputs: _Inputs) -> Plan:
@@ -229,14 +238,15 @@ class Planner:
             return Plan(places, Bits(WHOLE, WHOLE), turn)
         distance = np.maximum(inputs.distance, (1 + turn.leads) * inputs.step)
         step = math.sqrt(np.mean(inputs.step**2))
-        errors = self._allowance.errors(distance, inputs.at, step)
+        errors = self._allowance.errors(distance, inputs.at, step, turn.clears)
         bits = self._bits(distance[missed], self._gain[missed], errors[:, missed], turn)
         if max(bits) == WHOLE:
             return Plan(places, bits, turn)
+        stepped = errors * [[1], [self._norm]]
+        bits = rounding.widened(bits, self._peaks[:, missed], stepped[:, missed])
         if not self._cross_links:
             return Plan(places, bits, turn, errors=errors)
-        bits = stepped_room(bits)
-        return Plan(places, bits, turn, errors=errors, stepped=errors * [[1], [self._norm]])
+        return Plan(places, stepped_room(bits), turn, errors=errors, stepped=stepped)
 
     def _bits(self, distance: np.ndarray, gain: np.ndarray, errors: np.ndarray, turn: Turn) -> Bits:
         """The fewest with which these misses keep to their errors on the whole, and any spare."""
@@ -249,13 +259,14 @@ class Planner:
         return rounding.fewest_bits(inputs, answers, share)
 
     def _plan_afresh(self, at: Moment) -> Plan:
-        return Plan(np.arange(self._count), Bits(WHOLE, WHOLE), self._fresh_turn(at), fresh=True)
+        turn = self._fresh_turn(at, clears=True)
+        return Plan(np.arange(self._count), Bits(WHOLE, WHOLE), turn, fresh=True)
 
-    def _fresh_turn(self, at: Moment) -> Turn:
+    def _fresh_turn(self, at: Moment, clears: bool) -> Turn:
         """In the middle of a solve it keeps dues, since rounding whole inputs leaves a debt."""
         none = self._none
         keeps = ~none if self._allowance and at.iteration > _LEARNING else none
-        return Turn(none, none, none, keeps, Momenta.at(at.iteration, self._momentum), 0.0)
+        return Turn(none, none, none, keeps, Momenta.at(at.iteration, self._momentum), 0.0, clears)
 
     def _count_in(self, turn: Turn | None, fresh: bool) -> None:
         self._turn, self._sent = turn, np.zeros(self._count)

@@ -139,6 +139,14 @@ class BaseEpoch(ABC):
         """Bring the arrays that are always saved up to date."""
         return None
 
+    def _owes(self) -> bool:
+        """Whether the state has errors that later steps repay, by means that no save holds."""
+        return False
+
+    def _clear_debts(self) -> None:
+        """Collective. Owe nothing after `NOTICE_STEPS` more iterations."""
+        return None
+
     def _notes(self) -> bytes:
         """What the leader keeps in a save's manifest."""
         return b""
@@ -185,6 +193,8 @@ class BaseEpoch(ABC):
         """True after the last iteration, and False if the job was told to stop before it."""
         self._solver, pace = solver, pace or Pace()
         self._steer(self._mesh.share(self._length or 0, int))
+        if self._mesh.share(self._saving.announces(solver.iteration), bool):
+            self._clear_debts()
         at_start = self._notes()
         self._progress.state = "solving"
         while solver.iteration < solver.last_iteration:
@@ -198,7 +208,9 @@ class BaseEpoch(ABC):
             if not agreed[4]:
                 self._release_inputs()
             self._on_iteration()
-            if (order := Order(int(agreed[0]))) == Order.DATA:
+            if Order.NOTICE in (order := Order(int(agreed[0]))):
+                self._clear_debts()
+            if (order := order & ~Order.NOTICE) == Order.DATA:
                 self._save(0, order, at_start, pool)
             elif order:
                 self._save(iteration, order, self._notes() if self._leads else b"", pool)
@@ -256,10 +268,13 @@ class BaseEpoch(ABC):
         still to come, the length that was asked for, and who was slow."""
         iteration, told = self._solver.iteration, self._leads and self._orders.suspend
         with self._timed("agree"):
-            order = self._saving.decide(iteration, told) if self._leads else Order.NONE
+            order = Order.NONE
+            if self._leads:
+                order = self._saving.decide(iteration, told)
+                order = self._saving.when_clear(order, iteration, self._owes())
         # While an earlier save holds up the last one, the solve goes on.
         is_last = iteration >= self._solver.last_iteration
-        stop = told and not is_last and (bool(order) or not self._saving.can_save)
+        stop = told and not is_last and (Order.STATE in order or not self._saving.can_save)
         copies = self._leads * (self._orders.settings.copies or 0)
         is_unsaved = self._leads and self._saving.can_save and not self._saving.saved
         length = self._length or 0

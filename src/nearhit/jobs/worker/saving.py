@@ -35,6 +35,8 @@ log = logging.getLogger(__name__)
 
 LEAST = 2
 """The saves that a job aims at, however short it is."""
+NOTICE_STEPS = 2
+"""The iterations in which a solver that owes something can clear its debts."""
 _WAIT_BEFORE_WRITING = 2.0
 """The most seconds that a finished solve spends on those, since its end deletes them."""
 _RETRY_GAP = 2.0
@@ -60,6 +62,8 @@ class Order(IntFlag):
     """The team then waits for the save, and ends the epoch."""
     STANDBY = 8
     """The save is staged, but travels only if the job's end takes long or comes to need it."""
+    NOTICE = 16
+    """Nothing more is saved now, but the state is to be ready for a save in `NOTICE_STEPS`."""
 
 
 class _Secured(msgspec.Struct, array_like=True):
@@ -125,6 +129,8 @@ class Saving:
         self._changes = changes or Changes()
         self._regrouping: Regrouping | None = None
         self._regroups_from = -math.inf
+        self._postponed, self._ready_at = Order.NONE, 0
+        """Leader: a save that waits for the solver's debts, and the last iteration announced."""
         saver.avoid(self._left_out)
         mesh.on_end(saver.close)
         self._guard = CopyGuard(saver)
@@ -269,6 +275,26 @@ class Saving:
             ending = Ending(reason, without, leave_out=True, also_left_out=others)
             self._regrouping = Regrouping(ending, lives, rate)
             self._schedule.best_pace = min(self._schedule.best_pace, pace)
+
+    def announces(self, iteration: int) -> bool:
+        """Leader: whether the user has asked for the save of which this iteration gives notice."""
+        return bool(self.can_save and self._every and not (iteration + NOTICE_STEPS) % self._every)
+
+    def when_clear(self, order: Order, iteration: int, owes: bool) -> Order:
+        """Leader: what becomes of that decision. A state that `owes` debts is given notice first.
+
+        A save holds no debts. After the last iteration none would be repaid anyway.
+        """
+        postponed, self._postponed = self._postponed, Order.NONE
+        if iteration >= self.iterations:
+            return order
+        order |= postponed if self.can_save else Order.NONE
+        if owes and Order.STATE in order:
+            self._postponed, order = order, Order.NONE
+        if self.announces(iteration) or (self._postponed and iteration >= self._ready_at):
+            self._ready_at = iteration + NOTICE_STEPS
+            order |= Order.NOTICE
+        return order
 
     def decide(self, iteration: int, urgent: bool) -> Order:
         """The leader's choice after `iteration`."""

@@ -328,6 +328,12 @@ class Epoch(BaseEpoch):
     def _release_inputs(self) -> None:
         self._held.drop()
 
+    def _owes(self) -> bool:
+        return self._engine.owes
+
+    def _clear_debts(self) -> None:
+        self._engine.clear_debts()
+
     def _before_saving(self) -> None:
         self._backend.arrays()  # which fetches them from a GPU, and makes postponed steps
 
