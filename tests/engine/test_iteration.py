@@ -11,6 +11,7 @@ import pytest
 
 from benchmarks.reuse.trials import Case, Trial
 from nearhit.backends.cpu.misses import CodedMisses, Misses
+from nearhit.backends.cpu.offloaded import Offloaded
 from nearhit.backends.cpu.trends import ANSWERS, INPUTS
 from nearhit.cache.local.codes import PIECE, WHOLE, Damaged, Table, kept_bytes, pass_rows
 from nearhit.cache.policy.rounding import Bits
@@ -229,8 +230,7 @@ def test_an_offloaded_solve_sends_as_little_and_waits_for_all_no_more_often(monk
 
         tally = on_team(trial_of(USUAL), way, each=each).tally
         assert tally.near_misses == tally.lookups - tally.hits_local
-        # The sums, and in memory whether an entry is damaged.
-        assert +calls == {"allreduce": 20 if "offloaded" in way else 2 * 20}
+        assert +calls == {"allreduce": 2 * 20}  # the sums, and whether an entry is damaged
         assert halos == {np.dtype(np.uint8)}
         return sent[29] - sent[9]
 
@@ -283,6 +283,34 @@ def test_damage_to_what_an_offloaded_solve_carries_is_followed_by_a_refresh(what
     volumes, tally = on_team(trial, "partly offloaded", each=damage)
     assert distance(volumes[0], exact(trial)) < 0.005
     assert tally.bypassed == 2 * trial.geometry.convolved_planes  # with the step from zero
+
+
+@pytest.mark.parametrize("way", ["partly offloaded", "partly offloaded and streamed"])
+@pytest.mark.parametrize(("row", "where", "bits"), [(6, 7, 1), (0, slice(None), 0x400000)])
+def test_an_offloaded_gradient_that_is_damaged_in_memory_is_computed_again(
+    way, row, where, bits, caplog
+):
+    """Row 6 is the last in memory, and its band lies partly on the disk."""
+
+    def damage(engine, iteration):
+        if iteration in (14, 15, 19) and engine.team.rank == 1:
+            engine.solves[0].passes.gradient[row, 2].view(np.uint32)[where] ^= bits
+
+    trial = trial_of(USUAL)
+    volumes, tally = on_team(trial, way, each=damage)
+    assert caplog.text.count("did not match its checksum") == 3 * 3
+    assert tally.bypassed == 4 * trial.geometry.convolved_planes  # with the step from zero
+    assert distance(volumes[0], exact(trial)) < 1e-4
+
+
+def test_an_offloaded_gradient_that_is_damaged_after_the_check_is_not_built_on(monkeypatch):
+    def late(passes):
+        passes.gradient[5, 2].view(np.uint32)[7] ^= 1
+        return True
+
+    monkeypatch.setattr(Offloaded, "is_sound", late)
+    with pytest.raises((Damaged, MeshBroken), match=r"total.* did not match its checksum"):
+        on_team(trial_of(USUAL), "partly offloaded", iterations=8)
 
 
 @pytest.mark.parametrize("end", ["held", "owned"])

@@ -114,6 +114,12 @@ class OffloadedPasses(Protocol):
     def convolve(self) -> None:
         """Compute the planes that the last step has made, or else those of a refresh."""
 
+    def is_sound(self) -> bool:
+        """Whether this node's rows of the gradient match their checksums."""
+
+    def refresh(self) -> None:
+        """After `convolve`: drop its planes, and compute those of a refresh."""
+
     def step(self, done: int, shortening: float, coming: Rounding | None) -> Sums:
         """As in `ExactPasses`. It makes the planes for any `coming` iteration on its way."""
 

@@ -7,6 +7,7 @@ add up until a *refresh* computes the gradient from the whole volume again.
 See `journal/decisions/offloading/no-ledger-on-disk.md`.
 """
 
+import logging
 import math
 from collections.abc import Container
 
@@ -25,6 +26,8 @@ from nearhit.engine.problem import Problem
 from nearhit.lamino.solver.momentum import momentum
 from nearhit.lamino.solver.survey import Survey
 from nearhit.team.base import Team
+
+log = logging.getLogger(__name__)
 
 _SHARE_FOR_INPUTS = 1.0
 """Of what a carried answer may lose late in a solve, for an input that is not carried. Its loss
@@ -67,6 +70,10 @@ class OffloadedSolve(EveryPlane):
     def step(self, done: int, shortening: float, from_zero: bool) -> Sums:
         if not from_zero:
             self.passes.convolve()
+        if self._made and not self._made.is_refresh and self._is_gradient_damaged():
+            log.warning("the gradient did not match its checksum, so it is computed again")
+            self.passes.refresh()
+            self._made = Rounding(Bits(WHOLE, WHOLE))
         self._used, left = self._made, self._problem.iterations - done - 2
         self._made = self._rounding(Moment(done + 1, left)) if left >= 0 else None
         sums = self.passes.step(done, shortening, self._made)
@@ -99,6 +106,13 @@ class OffloadedSolve(EveryPlane):
 
     def drain(self) -> None:
         self.passes.drain()
+
+    def _is_gradient_damaged(self) -> bool:
+        """On any node."""
+        with self._backend.timer.timed("cache"):
+            damaged = not self.passes.is_sound()
+        with self._backend.timer.timed("agree"):
+            return bool(self._team.allreduce(np.array([float(damaged)]))[0])
 
     def _rounding(self, at: Moment) -> Rounding:
         """For the planes of that iteration, whose step is taken to be as long as the last."""

@@ -11,6 +11,7 @@ from functools import partial
 from typing import Any
 
 import numpy as np
+import xxhash
 
 from nearhit.backends.cpu.fista import Fista, Steps
 from nearhit.backends.cpu.halos import unit_for
@@ -28,6 +29,7 @@ from nearhit.engine.backend import Rounding, Sums
 from nearhit.engine.budget import ANY_ROOM, REMAINDER_SLOTS
 from nearhit.lamino.operators.planes import piece_width
 from nearhit.lamino.scratch import scratch
+from nearhit.parallel import parallel_map
 from nearhit.spans import shifted
 from nearhit.team.exchange import turns_of
 from nearhit.team.stacks import Stack
@@ -46,6 +48,8 @@ class Offloaded:
         self.carries = spares_links or not may_forget
         self.notes = table(declared.notes, ANY_ROOM)
         self.gradient = local.allocate(declared.offloaded_gradient)
+        self._checksums = [0] * local.store.pager.rows_in_memory(self.gradient)
+        """Of the gradient's rows in memory, as the last step left them. The pager has the rest."""
         self.lost = Table(
             count := local.geometry.convolved_planes, piece_width(local.geometry.n), TREND
         )
@@ -70,11 +74,19 @@ class Offloaded:
             made.exchange()
         self._squares = self._used.squares
 
+    def is_sound(self) -> bool:
+        return all(parallel_map(self._is_sound, range(len(self._checksums)), self._local.pool))
+
+    def refresh(self) -> None:
+        self._used = None
+        self.drain()
+        self.convolve()
+
     def step(self, done: int, shortening: float, coming: Rounding | None) -> Sums:
         stepper, used, self._used = self._stepper, self._used, None
         is_change = used and not used.rounding.is_refresh
         gradient = Gradient(
-            partial(results_of, self._local, [used] if used else []),
+            partial(self._results, [used] if used else [], bool(is_change)),
             None if is_change else stepper.data_term,
             self.gradient,
             kept_bytes=used.size if used and coming else None,  # the last step had better write
@@ -95,6 +107,24 @@ class Offloaded:
     def drain(self) -> None:
         self._stepper.finish(self._made)
         self._stepper.fista.catch_up()
+
+    def note_checksums(self, band: Band) -> None:
+        """Once the step has added to its rows of the gradient."""
+        assert band.total is not None
+        for number, row in zip(self._in_memory(band.rows), band.total, strict=False):
+            self._checksums[number] = xxhash.xxh3_64_intdigest(row.data)
+
+    def _in_memory(self, rows: slice) -> range:
+        return range(len(self._checksums))[rows]
+
+    def _is_sound(self, row: int) -> bool:
+        return xxhash.xxh3_64_intdigest(self.gradient[row].data) == self._checksums[row]
+
+    def _results(self, used: list["_Planes"], is_change: bool, order: list[int]) -> Iterator[Any]:
+        for band, results in zip(order, results_of(self._local, used, order), strict=True):
+            if is_change and not all(map(self._is_sound, self._in_memory(self._local.cuts[band]))):
+                raise Damaged("the total of the planes' results did not match its checksum")
+            yield results
 
     def _new(self, rounding: Rounding) -> "_Planes":
         return _Planes(self._local, self._planes, rounding, weakref.proxy(self))
@@ -130,6 +160,7 @@ class _Planes(CodedMisses):
         return None if self.rounding.is_refresh else scratch("steps", band.state.shape)
 
     def follow(self, fista: Fista, band: Band, steps: np.ndarray | None) -> None:
+        self._solve.note_checksums(band)
         values = band.state.ahead if steps is None else steps
         for part in band.parts or [band]:
             self.make(
