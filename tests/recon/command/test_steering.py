@@ -1,11 +1,13 @@
 """`jobs finish` and `jobs set` give the volume of a job that had that length from the start."""
 
+import math
 import os
 import re
 import signal
 import subprocess
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
+from types import SimpleNamespace
 
 import msgspec
 import pytest
@@ -128,3 +130,28 @@ def test_a_job_that_is_writing_its_volume_says_that_it_is_too_late(tmp_path, mon
     with pytest.raises(NearhitError, match="already writing its volume, after 10 iterations"):
         nearhit.set_job(cluster.spec, "j", iterations=20)
     assert job_records.length(record).peek() == nearhit.finish_job(cluster.spec, "j") == 10
+
+
+@pytest.mark.parametrize("stale", ["reading", "waiting", "solving"])
+def test_progress_from_before_an_outage_of_the_registry_is_no_answer(stale, tmp_path, monkeypatch):
+    """The job has gone on meanwhile, so only its team knows where it can end."""
+    monkeypatch.setattr("nearhit.jobs.client.steering.statuses", lambda _: {"j": "running"})
+    cluster = Cluster.open(tmp_path / "cluster", create=True)
+    job_records = JobRecords(cluster.registry, "j")
+    record = job_records.ledger.create(msgspec.json.encode(Spec(80)))
+    job_records.progress.post(Progress("j", 80, stale, 3 * (stale == "solving")))
+    seconds, answer_at = [0], math.inf
+
+    def sleep(_):
+        seconds[0] += 1
+        if seconds[0] == answer_at:
+            job_records.progress.post(Progress("j", 51, "solving", 50, steered_to=20))
+
+    monkeypatch.setattr("nearhit.jobs.client.steering.awake", lambda: seconds[0])
+    monkeypatch.setattr("nearhit.jobs.client.steering.time", SimpleNamespace(sleep=sleep))
+    with pytest.raises(NearhitError, match=r"has not answered for 60 s\. The request is stored"):
+        nearhit.set_job(cluster.spec, "j", iterations=20)
+    assert job_records.length(record).peek() == 20
+    answer_at = seconds[0] + 25
+    assert nearhit.set_job(cluster.spec, "j", iterations=20) == 51
+    assert job_records.length(record).peek() == 51

@@ -7,21 +7,26 @@ See journal/decisions/job/steering.md.
 import numbers
 import os
 import time
+from contextlib import suppress
 from typing import get_args
 
 from nearhit.clock import awake
 from nearhit.cluster.handle import Cluster
+from nearhit.cluster.registry.base import RegistryUnavailable
 from nearhit.errors import NearhitError
 from nearhit.jobs.kinds import Job, load_job
 from nearhit.jobs.queue.admission import Queue
 from nearhit.jobs.queue.line import Priority
 from nearhit.jobs.queue.liveness import statuses
 from nearhit.jobs.records import AFTER_ITERATING, BEFORE_ITERATING, JobRecords, Progress
+from nearhit.jobs.team import Team
 from nearhit.state.records import JobRecord
 
 _POLL = 0.05
-_SILENCE = 10.0
-"""After so long without a beat, the request is left for the job's next team."""
+_SILENCE = 60.0
+"""Seconds without a beat. A team that has lost its leader needs far fewer."""
+_POSTS_TO_HEAR = 4
+"""By so many posts of its progress, a leader has read the request."""
 
 
 def finish_job(cluster: str | os.PathLike[str], job: str) -> int:
@@ -93,6 +98,7 @@ class _Steering:
     def ask_for(self, iterations: int) -> int:
         """What the team makes of it is stored too, so that a crash leaves the end where it is."""
         is_running = statuses(self._cluster).get(self._job) == "running"
+        is_running &= not Team.of(self._record).is_drained
         self._asked.post(iterations)
         length = (is_running and self._await_answer(iterations)) or max(iterations, self._soonest)
         record = self._job_records.ledger.read()
@@ -104,17 +110,27 @@ class _Steering:
         return length
 
     def _await_answer(self, iterations: int) -> int | None:
-        heard, heard_at = None, awake()
+        """None if the job is not iterating, and will meet the request before it does.
+
+        Only news can show that. While the registry is away, a job goes on without posting any.
+        """
+        heard, heard_at, news = None, awake(), 0
         while awake() - heard_at < _SILENCE:
-            if (progress := self._progress()) != heard:
-                heard, heard_at = progress, awake()
-            if progress.steered_to == iterations or progress.state in AFTER_ITERATING:
-                return progress.iterations - progress.discarded
-            is_setting_up = progress.state in BEFORE_ITERATING and not self._record.saved
-            if is_setting_up or progress.state == "waiting" or self._asked.peek() != iterations:
-                break
+            with suppress(RegistryUnavailable):
+                if (progress := self._progress()) != heard:
+                    heard, heard_at, news = progress, awake(), news + 1
+                if progress.steered_to == iterations or progress.state in AFTER_ITERATING:
+                    return progress.iterations - progress.discarded
+                if (asked := self._asked.peek()) not in (iterations, None):
+                    raise NearhitError(f"another command has asked job {self._job} for {asked}")
+                is_setting_up = progress.state in BEFORE_ITERATING and not self._record.saved
+                if news > _POSTS_TO_HEAR and (is_setting_up or progress.state == "waiting"):
+                    return None
             time.sleep(_POLL)
-        return None
+        raise NearhitError(
+            f"job {self._job} has not answered for {_SILENCE:.0f} s. The request is stored, and "
+            f"it will end as near to {iterations} iterations as it still can"
+        )
 
     def _progress(self) -> Progress:
         return self._job_records.progress.peek() or Progress(self._job, self._stored.iterations)
