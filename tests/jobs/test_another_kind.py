@@ -6,6 +6,7 @@ import signal
 import subprocess
 import sys
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
 from pathlib import Path
 
 import msgspec
@@ -18,14 +19,14 @@ from nearhit.jobs.client import submit
 from nearhit.jobs.kinds import UnknownKind
 from nearhit.jobs.queue import endings
 from nearhit.jobs.queue.admission import Queue, Ticket
-from nearhit.jobs.records import Settings
+from nearhit.jobs.records import JobRecords, Settings
 from nearhit.jobs.team import Team
 from nearhit.state.ledger import Ledger
 from tests.jobs.mixing import Report, Spec, expected
 from tests.recon.jobs import TILT, command, simulate, wait_for
 
 ROOT = Path(__file__).parents[2]
-FIRST, SECOND = "a" * 16, "b" * 16
+FIRST, SECOND, GUEST = "a" * 16, "b" * 16, "c" * 16
 
 
 @pytest.fixture
@@ -165,15 +166,39 @@ def test_a_resting_command_is_woken_when_its_turn_comes(cluster, hold):
     assert notices == ["queued, waiting for 40 jobs ahead to start"]
 
 
-def test_a_guest_yields_the_cores_and_then_its_room(cluster, hold):
-    guest = "c" * 16
+def niceness(cluster, job):
+    """The most of any thread of its worker on the first node."""
+    worker, found = control.probe(cluster.members()[0], cluster.secret).workers[job], []
+    for thread in os.listdir(f"/proc/{worker.pid}/task"):
+        with suppress(ProcessLookupError):
+            found.append(os.getpriority(os.PRIO_PROCESS, int(thread)))
+    return max(found)
+
+
+def start_a_guest(cluster, hold, **options):
     leave(cluster, FIRST, Spec(30, 500 << 20, str(hold)), lambda progress: progress.iteration)
     leave(cluster, SECOND, Spec(3, 900 << 20), lambda progress: progress.state == "queued")
-    small = Spec(10**6, 200 << 20, pause=0.02)
-    leave(cluster, guest, small, lambda progress: progress.iteration)
-    workers = control.probe(cluster.members()[0], cluster.secret).workers
-    assert os.getpriority(os.PRIO_PROCESS, workers[guest].pid) == 19
+    small = Spec(10**6, 200 << 20, pause=0.02, **options)
+    leave(cluster, GUEST, small, lambda progress: progress.iteration)
+    assert niceness(cluster, GUEST) == 19
+
+
+def test_a_guest_that_is_raised_past_the_queue_gets_the_cores_back(cluster, hold, tmp_path):
+    start_a_guest(cluster, hold, log=str(log := tmp_path / "log"))
+    nearhit.set_job(cluster.spec, GUEST, priority="high")
+    progress = JobRecords(cluster.registry, GUEST).progress
+    wait_for(lambda: (now := progress.peek()).epoch == 2 and now.iteration, "its next epoch")
+    wait_for(lambda: niceness(cluster, GUEST) == niceness(cluster, FIRST), "the old threads to end")
+    team, made = Team.of(Ledger(cluster.registry, GUEST).read()), log.read_text().split()
+    assert [(r.planned, r.reason) for r in team.recoveries] == [
+        (True, "the job is no longer a guest")
+    ]
+    assert len(made) == len(set(made)) and len(team.members) == 3 and not team.failures.losses
+
+
+def test_a_guest_yields_the_cores_and_then_its_room(cluster, hold):
+    start_a_guest(cluster, hold)
     hold.unlink()
     assert run(cluster, SECOND, Spec(3, 900 << 20)).total == expected(3)
-    (gave_way,) = Team.of(Ledger(cluster.registry, guest).read()).recoveries
+    (gave_way,) = Team.of(Ledger(cluster.registry, GUEST).read()).recoveries
     assert gave_way.planned and SECOND in gave_way.reason

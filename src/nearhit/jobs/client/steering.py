@@ -60,7 +60,7 @@ def set_job(
         raise NearhitError(f"job {job} is not in the queue of {handle.spec}")
     length = None if iterations is None else _Steering(handle, job).set_length(iterations)
     if priority:
-        Queue(handle).amend(job, priority=priority)
+        Queue(handle).set_priority(job, priority)
     return length
 
 

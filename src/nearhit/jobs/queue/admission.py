@@ -92,6 +92,10 @@ class Queue:
             self._change(lambda ts: [replace(t, **fields) if t.job == job else t for t in ts])
             self.advance()
 
+    def set_priority(self, job: str, priority: line.Priority) -> None:
+        self._change(lambda tickets: line.with_priority(tickets, job, priority))
+        self.advance()
+
     def suspend(self, job: str) -> None:
         """Free the room of a job that has ended its epoch to give way. It keeps its place."""
         progress = JobRecords(self._cluster.registry, job).progress.peek()
@@ -179,11 +183,9 @@ def _joined(tickets: list[Ticket], new: Ticket, placing: Placing) -> list[Ticket
             raise OutputTaken(ticket.job, min(shared))
     if not (old := next((ticket for ticket in tickets if ticket.job == new.job), None)):
         return [*tickets, placing.described(replace(new, owner=_user(), since=time.time()))]
-    new = replace(
-        old, outputs=new.outputs, nodes=new.nodes, copies=new.copies, is_parked=False,
-        priority=new.priority or old.priority,
-    )  # fmt: skip
-    return [new if ticket is old else ticket for ticket in tickets]
+    joined = replace(old, outputs=new.outputs, nodes=new.nodes, copies=new.copies, is_parked=False)
+    tickets = [joined if ticket is old else ticket for ticket in tickets]
+    return line.with_priority(tickets, new.job, new.priority) if new.priority else tickets
 
 
 def _user() -> str:

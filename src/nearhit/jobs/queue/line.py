@@ -80,6 +80,13 @@ def guests_behind(head: Ticket, tickets: list[Ticket]) -> list[Ticket]:
     return [t for t in ordered[ordered.index(head) :] if t.reservation and t.is_guest]
 
 
+def with_priority(tickets: list[Ticket], job: str, priority: Priority) -> list[Ticket]:
+    """A guest that thereby passes all the jobs that wait has its turn."""
+    tickets = [replace(t, priority=priority) if t.job == job else t for t in tickets]
+    first = next((t.job for t in in_order(tickets) if t.wants_room or t.job == job), None)
+    return [replace(t, is_guest=False) if t.job == job == first else t for t in tickets]
+
+
 def suspendable(head: Ticket, tickets: list[Ticket], now: float) -> list[Ticket]:
     """The same for those that would stop at a save. One that has risen to the top has its turn."""
     if not (head.priority == "high" and head.is_at_the_top):

@@ -351,12 +351,17 @@ class BaseEpoch(ABC):
             self._mesh.end_with(drain.ending)
 
     def _look_for_urgent_jobs(self) -> None:
-        """A team gives way at a save, or at once in its set-up unless it has waited long."""
+        """A team gives way at a save, or at once in its set-up unless it has waited long.
+
+        A guest whose turn has come also ends its epoch, to get its share of the cores back.
+        """
         ticket, suspension = Queue(self._cluster).ticket(self._job), None
         if ticket and ticket.gives_way_to:
             suspension = Ending(gave_way(ticket.gives_way_to), planned=tuple(self._mesh.names))
             if self._progress.state in BEFORE_ITERATING and not ticket.is_at_the_top:
                 self._mesh.end_with(suspension)
+        elif ticket and self._team.is_guest and not ticket.is_guest:
+            suspension = Ending("the job is no longer a guest", planned=tuple(self._mesh.names))
         self._changes.suspension = Regrouping(suspension) if suspension else None
 
     def _post(self, state: str | None = None) -> None:

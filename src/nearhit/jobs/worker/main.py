@@ -10,6 +10,7 @@ import sys
 import threading
 import time
 from collections.abc import Callable, Iterator
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager, suppress
 from functools import partial
 
@@ -72,8 +73,6 @@ def serve(
     while elected := elector.next_epoch(watch.note_step):
         record, team = elected.record, elected.team
         ready = ready if elector.stored is stored else None
-        if team.is_guest:
-            _yield_cores()
         lost_errors.begin_epoch()
         mesh = _mesh_of(cluster, job, record.epoch, team, listener)
         lost_errors.mesh, led = mesh, mesh.rank == 0
@@ -85,7 +84,7 @@ def serve(
                 listener.open_mesh(record.epoch, mesh, team.endpoints)
                 if team.recoveries:
                     _free_last_epoch()  # again, as some of its threads may have ended only now
-                elector.stored.run_epoch(Seat(cluster, job, record, team, mesh, changes, ready))
+                _run_epoch(elector.stored, Seat(cluster, job, record, team, mesh, changes, ready))
         except (*RECOVERABLE, NearhitError) as error:
             if isinstance(error, StateLost) and lost == record.saved:
                 # Every node was reachable twice running, so the copies themselves are damaged.
@@ -108,11 +107,12 @@ def serve(
     jobs.deactivate(cluster, job)
 
 
-def _yield_cores() -> None:
-    """For good, since only root may take them back. New threads inherit it."""
-    for thread in os.listdir("/proc/self/task"):
-        with suppress(OSError):
-            os.setpriority(os.PRIO_PROCESS, int(thread), _NICEST)
+def _run_epoch(job: Job, seat: Seat) -> None:
+    """A guest's gets a thread, whose niceness new ones inherit. Only root could lower that again."""
+    if not seat.team.is_guest:
+        return job.run_epoch(seat)
+    with ThreadPoolExecutor(1, "solver", os.nice, (_NICEST,)) as thread:
+        return thread.submit(job.run_epoch, seat).result()
 
 
 def _free_last_epoch() -> None:
