@@ -43,7 +43,8 @@ def no_rollback(rig, what, drains=False, spare=None):
 
     `check_saves` verifies that those repeat no iteration. With `wide_planes` the rig itself slows
     node1, which the team may rightly leave behind. The first job's lost `spare` can be a member of
-    another job, which then needs one epoch to go on without it.
+    another job, which then needs one epoch to go on without it. A job that starts meanwhile has
+    its first epoch, and no other.
     """
 
     def epochs():
@@ -58,7 +59,8 @@ def no_rollback(rig, what, drains=False, spare=None):
     needed = {(job, e.epoch + 1) for job, e in latest.items() if spare in e.team}
     before = epochs()
     yield
-    if new := {(job, epoch) for job, epoch in epochs() - before - needed if job in latest}:
+    firsts = {e.job: e.epoch for e in sorted(rig.history.of("epoch"), key=lambda e: -e.epoch)}
+    if new := epochs() - before - needed - firsts.items():
         raise Broken("no needless rollback", f"{what} led to the epochs {new}")
 
 

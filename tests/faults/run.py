@@ -79,7 +79,13 @@ def run(scenario, folder, scans):
 
 def _finish(rig):
     rig.release(ITERATIONS)
-    for name in ("command", *rig.other_jobs):
+    running = {name: rig.processes[name] for name in ("command", *rig.other_jobs)}
+    while running:  # queued jobs end in any order, and one wait must not span two of them
+        name = rig.wait(
+            lambda: next((name for name, each in running.items() if each.poll() is not None), None),
+            f"one of {[*running]} to end",
+        )
+        del running[name]
         if rig.command_ends(name):
             raise Broken("job survives", rig.said(name))
     clients = [name for name in rig.processes if name.startswith("client")]

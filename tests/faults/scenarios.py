@@ -69,9 +69,8 @@ class Scenario:
 
     @property
     def more_iterations(self):
-        """Hits may begin so late that `flip_arenas` leaves a partition too few."""
-        names = [fault[0] for fault in self.faults]
-        return 20 * (names[-2:] == ["flip_arenas", "partition"])
+        """Hits may begin so late that `flip_arenas` leaves the next fault too few."""
+        return 20 * (("flip_arenas",) in self.faults[1:-1])
 
 
 def _both(*faults):

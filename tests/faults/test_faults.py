@@ -148,7 +148,8 @@ def test_damage_on_disk_costs_a_streaming_solve_only_time(play):
     large = {"memory": "1G", "offload": "streams", "wide_planes": True}
     outcome = play(Scenario(faults, sockets=True, cached=True, clients=0, **large))
     assert not outcome.violations, summary(outcome.violations)
-    assert outcome.figures["runs with offloaded streams"] and outcome.figures["solver hits"] > 0
+    assert outcome.figures["runs with offloaded streams"] and outcome.figures["runs with bands"]
+    assert outcome.figures["solver hits"] > 0
 
 
 def test_a_campaign_covers_the_catalogue_and_its_seeds_repeat():

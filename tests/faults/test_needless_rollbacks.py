@@ -21,6 +21,8 @@ def epoch(job, number, team):
         ([epoch("member", 2, "ab"), epoch("member", 3, "ab")], True),
         ([epoch("first", 2, "ab")], True),
         ([epoch("bystander", 2, "ab")], True),
+        ([epoch("newcomer", 4, "ab")], False),
+        ([epoch("newcomer", 4, "ab"), epoch("newcomer", 5, "ab")], True),
     ],
 )
 def test_only_a_job_that_lost_a_member_may_recover_and_only_once(later, needless):

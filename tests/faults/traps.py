@@ -314,7 +314,8 @@ def _act_wide(note):
     def _(module):
         @around(module.OffloadedSolve, "step")
         def _(step, self, *arguments, **options):
-            took("bands")
+            if len(self.passes._local.cuts) > 1:
+                took("bands")
             if (made := self.passes._made) and made.trip:
                 took("streams")
                 took("offloaded streams")
