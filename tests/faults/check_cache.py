@@ -87,6 +87,7 @@ def _times(history, figures):
     first look at the clock or after its last excuses it, since the cache can't see those.
     """
     counts = Counter()
+    stories = {(event.rank, event.whole): event.story for event in history.of("late hit")}
     for event, (whole, without_core, before, afterwards), hit in _timed_calls(history):
         own = whole - without_core
         unchecked = event.kind == "lookups"
@@ -105,7 +106,7 @@ def _times(history, figures):
                 counts["late hits, descheduled before the first look at the clock"] += 1
             else:
                 what = f"client {event.rank} got a hit after {whole} µs at {event.t:.3f}"
-                yield Violation("deadline", what)
+                yield Violation("deadline", f"{what}: {stories.get((event.rank, whole))}")
         if own > STALL:
             yield Violation(
                 "deadline", f"a lookup of client {event.rank} took {own} µs at {event.t:.3f}"

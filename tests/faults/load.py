@@ -14,6 +14,7 @@ import argparse
 import math
 import os
 import random
+import resource
 import signal
 import struct
 import threading
@@ -27,6 +28,7 @@ import numpy as np
 
 import nearhit
 from nearhit.cluster.handle import Cluster
+from tests.faults.check_cache import AROUND_DEADLINE, DEADLINE
 from tests.faults.history import Writer
 
 TOLERANCE = 0.01
@@ -73,7 +75,7 @@ class Looks:
 
     def __init__(self, waiting):
         self._thread, self.clock, self._waiting = threading.get_ident(), time.monotonic, waiting
-        self._start = None
+        self._start, self.first = None, 0.0
         # Made once: a new object could start a garbage collection, as the real clock never does.
         self._readings = zip(iter(self.clock, None), iter(time.thread_time, None), strict=True)
         time.monotonic = self._look
@@ -85,6 +87,10 @@ class Looks:
         used, began = time.thread_time(), self.clock()
         self._start = mark, used, began
         return began
+
+    @property
+    def last(self):
+        return self._now
 
     def stop(self, ended):
         """The seconds without running from the last look until `ended`, the call's own end."""
@@ -101,6 +107,7 @@ class Looks:
             break
         if self._start:
             (mark, used, began), self._start = self._start, None
+            self.first = self._now
             # Work is never excused, and idleness only by a wait for a core up to this look.
             if (idle := self._now - began - (self._used - used)) > _WORTH_ASKING:
                 self.without_core_before = min(idle, self._waiting.since(mark))
@@ -202,14 +209,28 @@ class Client:
         They are the whole, the part without a core, the part of that before the cache's first look
         at the clock, and the idle time after its last.
         """
-        look = operator.lookup_many
+        look, counters = operator.lookup_many, _counters()
         began = self._looks.start(mark := self._waiting.mark())
         results = look(xs, locations)
         ended = self._looks.clock()  # at once: a function could begin by yielding to a thread
         idle = self._looks.stop(ended)
         seconds, before = ended - began, self._looks.without_core_before
         waited = self._waiting.since(mark) if seconds > 0.002 else 0
+        if seconds * 1e6 > DEADLINE + AROUND_DEADLINE and any(y is not None for y in results):
+            story = {name: round(now - counters[name]) for name, now in _counters().items()}
+            story["µs until the first look"] = round((self._looks.first - began) * 1e6)
+            story["µs after the last"] = round((ended - self._looks.last) * 1e6)
+            story["µs waiting for a core"] = round(waited * 1e6)
+            self._note("late hit", rank=self._options.rank, whole=round(seconds * 1e6), story=story)
         return *(round(each * 1e6) for each in (seconds, waited, before, idle)), results
+
+
+def _counters():
+    """For a late hit's story. Time that none of it explains was taken by the machine's host."""
+    own = time.thread_time()
+    blocked = resource.getrusage(resource.RUSAGE_THREAD).ru_nvcsw
+    others = time.process_time() - own
+    return {"µs working": own * 1e6, "µs of other threads": others * 1e6, "times blocked": blocked}
 
 
 def _describe(y):

@@ -40,6 +40,9 @@ Slurm's backfill needs run times, which nobody gives us, and a guess that was to
 Waiting for its save would cost the head 12 to 24 s on a large team. It loses at most work that it would not have done otherwise.
 Sharing cores would also delay the jobs that the head waits for, so a guest's workers run at niceness 19 against 10.
 
+Only root may lower a niceness, so at first a guest that was raised to high stayed at 19. Its epoch now runs in a thread of its own, whose niceness the pools inherit, and it ends that epoch at a save once it has passed all that wait.
+Replacing its workers would have counted as a loss of every node, and the kernel lets no ordinary user leave `SCHED_IDLE` either. The mesh's own threads stay at 10.
+
 A ticket holds the job's memory as a hint. A pass skips any job that needs at least as much as one that it has turned away, so it reads a few jobs however many wait.
 
 ## A long queue

@@ -19,6 +19,10 @@ The leader adds the value to the iteration's sum, and every node calls `Engine.s
 `finish` is no request of its own: it asks for the iterations that the job has made. "Stop now" would, after a crash, end at an older save than the user had seen.
 The command waits for the team's answer and stores that, so that a crash leaves the end where it was announced. A draft is named for its length, or a later epoch could mix the rows of two.
 
+At first the command gave up after 10 s without a beat, or as soon as the posted progress said that the job was in its set-up, and announced the length that it had asked for.
+But while etcd is away a job goes on without posting, so an independent test, run by a model, was told too small a count. Now only the team's answer counts, or several new posts of a set-up.
+After 60 s of silence the command fails, and says that the request is stored.
+
 ## Closing the errors
 
 A cached solve lets early errors be up to 15 times as large as its last, since they fade. These are the largest local changes, in millionths, against an exact solve of the same length:

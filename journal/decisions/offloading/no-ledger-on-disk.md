@@ -85,4 +85,14 @@ The cube's pass moves 4 GB on each machine, and its convolutions can't begin bef
 `form_on_one_machine` decides, for `recon`, `solve` and `plan` alike. A job is exact only in the narrow range of limits where that alone stays in memory, or in shared memory.
 Nodes under a limit still use sockets if they lack the room to map each other's planes, since the limit counts a shared page in every process that maps it.
 
-The gradient's rows in memory have no checksum, as in the incremental solve. Those on disk are verified, and mended from their mirror.
+## The gradient's rows in memory
+
+Those on disk are verified, and mended from their mirror. Those in memory at first had no checksum, although 0.5.0's total had one: a flipped bit stayed in the gradient until the next refresh, or across slow links for good.
+Each row now has an XXH3 sum. All nodes agree before a step that theirs are sound, and otherwise drop that step's planes and refresh. The step verifies each band again as it takes it, and then can only go back to the last save.
+That is three more readings of the rows in memory, and one more sum over the nodes, as in 0.5.0.
+
+| Not chosen | Why |
+|---|---|
+| Only the check within the step | Any damage would cost a rollback, and end a `nearhit.solve` |
+| Reporting damage with the iteration's sum | The next planes have been made by then, so one step would build on it |
+| A mirror of these rows too | 4 more bytes a voxel for the disk, which is the limit |
