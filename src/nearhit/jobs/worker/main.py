@@ -108,7 +108,7 @@ def serve(
 
 
 def _run_epoch(job: Job, seat: Seat) -> None:
-    """A guest's gets a thread, whose niceness new ones inherit. Only root could lower that again."""
+    """A guest runs in a thread of its own, since only root could undo the niceness."""
     if not seat.team.is_guest:
         return job.run_epoch(seat)
     with ThreadPoolExecutor(1, "solver", os.nice, (_NICEST,)) as thread:
