@@ -137,7 +137,7 @@ def drop_straggler(rig, chance, who):
     stall = rig.trap("pack.writing", "dawdle", node=name, role="agent", times=None)
     rig.advance(4)
     rig.trap("decide", f"drop {name}")
-    _recovers_naming(rig, name)
+    _recovers_naming(rig, name, 2 + rig.scenario.notice)
     rig.clear(stall)
     done = [event.iteration for event in rig.events("iteration") if event.epoch >= epoch]
     if len(done) != len(set(done)):
@@ -399,7 +399,7 @@ def end_command(rig, chance, how):
         rig.wait(
             lambda: any(e.t > since for e in rig.history.of("stop order")), "the order to stop"
         )
-        rig.release(2)
+        rig.release(2 + rig.scenario.notice)
     rig.command_ends()
     if rig.scenario.venue == "private":
         rig.wait(lambda: not rig.alive(family), "its nodes to end", rule="no process is left")

@@ -24,11 +24,11 @@ def _ask_for_a_preview(rig):
 
 
 def suspend(rig, chance):
-    """One more iteration must be enough for an urgent job to run, and none is repeated."""
+    """One more iteration and any notice must let an urgent job run, and none is repeated."""
     rig.advance(chance.randint(0, 6))
     with no_rollback(rig, "a suspension", drains=True):
         name = _ask_for_a_preview(rig)
-        rig.release(1)
+        rig.release(1 + rig.scenario.notice)
         _until_it_ends(rig, name)
         goes_on(rig)
 
@@ -39,7 +39,7 @@ def crash_in_suspension(rig, chance, step):
     rig.wait_until_idle()
     name = _ask_for_a_preview(rig)
     trap = rig.trap(step or "set-up", "kill node")
-    rig.release(1)
+    rig.release(1 + rig.scenario.notice)
     rig.kill(node := rig.sprung(trap).node)
     rig.start_nodes(node)
     rig.release(2)

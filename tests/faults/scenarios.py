@@ -68,6 +68,11 @@ class Scenario:
     """A rule. Once it has been broken, the run waits for nothing more."""
 
     @property
+    def notice(self):
+        """The iterations that a solve may take to clear its debts before a save."""
+        return 2 * self.cached
+
+    @property
     def more_iterations(self):
         """Hits may begin so late that `flip_arenas` leaves the next fault too few."""
         return 20 * (("flip_arenas",) in self.faults[1:-1])

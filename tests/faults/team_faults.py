@@ -63,12 +63,12 @@ def reboot(rig, chance):
 
 
 def _drained(rig, *names):
-    """Send SIGTERM, after which one iteration must be enough for the nodes to exit."""
+    """Send SIGTERM, after which the nodes must exit within one iteration and any notice."""
     agents = [rig.processes[name] for name in names]
     for agent in agents:
         agent.terminate()
     rig.wait(lambda: _leaders_know_of(rig, names), "the leaders to hear of it", rule="drained")
-    rig.release(1)
+    rig.release(1 + rig.scenario.notice)
     rig.wait(lambda: all(agent.poll() == 0 for agent in agents), "their exit", rule="drained")
     if impatient := [name for name in names if "in vain" in rig.log(name).read_text()]:
         raise Broken("drained", f"{impatient} gave up waiting")

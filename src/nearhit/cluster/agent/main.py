@@ -28,6 +28,7 @@ from nearhit.cluster.options import NodeOptions
 from nearhit.cluster.registry.base import RegistryUnavailable
 from nearhit.cluster.resources import machine_identity, machine_memory, slurm_rack
 from nearhit.errors import NearhitError
+from nearhit.libc import limit_heaps
 from nearhit.wire import Address, handshake
 from nearhit.wire.connection import Connection
 from nearhit.wire.server import Server, listen
@@ -35,6 +36,7 @@ from nearhit.wire.server import Server, listen
 _TICK = 2.0  # seconds between looks at the disk; everything else wakes the loop by itself
 _CACHE_START = 60.0
 _REAPING = 30.0
+_HEAPS = 2  # or each of a burst of threads would leave one, with what it has freed
 _log = logging.getLogger(__name__)
 
 
@@ -67,6 +69,7 @@ class Agent:
         self._workers = Workers(options, self._assignment)
         if not options.cache_only:  # first, because a worker's imports take longest
             self._workers.stand_by(fork=preloaded)
+        limit_heaps(_HEAPS)
         try:
             cache_listener = listen(options.listen, options.port_of("cache"))
             self._cache = CacheSupervisor(

@@ -21,6 +21,7 @@ from nearhit.cluster.handle import NODE_VARIABLE
 from nearhit.cluster.jobs import Assignment, Invitation
 from nearhit.cluster.membership.control import WorkerHealth
 from nearhit.cluster.options import NodeOptions
+from nearhit.libc import trim_heaps
 
 NICENESS = 10  # below agents and cache processes, whose answers have deadlines
 KEPT_LOGS = 40
@@ -78,6 +79,7 @@ class Workers:
         if ended:
             logs = Path(self._options.data_dir, "logs")
             _delete_old_logs(logs, {_log_name(name) for name in active})
+            trim_heaps()
         if not active and self._standby is None:
             self.stand_by()
         elif self._standby:
