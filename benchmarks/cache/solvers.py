@@ -20,6 +20,7 @@ import numpy as np
 import nearhit
 from benchmarks.cache import lockstep, meetings
 from examples.planes import DETAIL, STEP, Scan
+from nearhit import libc
 from nearhit.wire.connection import Connection
 from nearhit.wire.server import Server
 
@@ -136,7 +137,7 @@ def normal_operator(ranks: Ranks, scan: Scan, moves: float, transform: Callable)
 
 
 def compare(team: lockstep.Team, options: argparse.Namespace, ranks: Ranks) -> None:
-    scan, spent = Scan(options.size, options.slices, options.views), list[float]()
+    scan, spent = Scan(options.size, options.size // 4, options.views), list[float]()
     through = partial(normal_operator, ranks, scan, options.moves)
 
     def plane(x: np.ndarray, number: int) -> np.ndarray:
@@ -193,6 +194,7 @@ def report(name: str, figures: np.ndarray, calls: int) -> None:
 
 
 def client(team: lockstep.Team, options: argparse.Namespace) -> None:
+    libc.keep_freed_arrays()
     with ExitStack() as stack:
         compare(team, options, Ranks(team, options.run, stack))
 
@@ -202,7 +204,6 @@ def main() -> None:
     add = parser.add_argument
     add("--solvers", nargs="+", choices=["fista", "admm"], default=["fista", "admm"])
     add("--size", type=int, default=256, help="a multiple of the number of clients")
-    add("--slices", type=int, default=64)
     add("--views", type=int, default=0, help="by default as many as the size")
     add("--iterations", type=int, default=80, help="calls of the operator")
     add("--moves", type=float, default=0.0, help="share of planes that move in each")
