@@ -85,7 +85,6 @@ def record(team: lockstep.Team, options: argparse.Namespace, stack: ExitStack) -
             stack.callback(send, pids, signal.SIGCONT)
     with (
         tempfile.TemporaryDirectory() as folder,
-        patch.object(load, "Waiting", lateness.WaitingOrStopped),
         patch.object(load, "Client", lateness.explaining(lateness.Machine(pids), slow)),
         patch.object(Cluster, "open", lambda _: team.cluster),  # which has read the roster
         patch.object(time, "monotonic", time.monotonic),  # the recorder replaces it

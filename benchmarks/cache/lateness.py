@@ -41,29 +41,6 @@ class Machine:
         self._collecting += time.perf_counter() * (1 if phase == "stop" else -1)
 
 
-class WaitingOrStopped(load.Waiting):
-    """Also counts time for which the whole machine stood still, as when its host ran another.
-
-    A thread that never blocked is either running or waiting for a core. If the wall clock moved on
-    by more than those two, the machine's own clocks saw neither.
-    """
-
-    def mark(self) -> dict:
-        waits = super().mark()
-        blocked = resource.getrusage(resource.RUSAGE_THREAD).ru_nvcsw
-        return {
-            "waits": waits,
-            "blocked": blocked,
-            "idle": time.perf_counter() - time.thread_time(),
-        }
-
-    def since(self, before: dict) -> float:
-        now = self.mark()
-        waited = sum(wait - before["waits"][thread] for thread, wait in now["waits"].items()) / 1e9
-        never_blocked = now["blocked"] == before["blocked"]
-        return max(waited, now["idle"] - before["idle"]) if never_blocked else waited
-
-
 def explaining(machine: Machine, slow: list[dict]) -> type:
     """A recording client that adds the story of each call over the deadline to `slow`."""
 

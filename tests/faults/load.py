@@ -46,7 +46,11 @@ _WORTH_ASKING = 0.0002  # seconds; reading the waits would itself delay a lookup
 
 
 class Waiting:
-    """Seconds that this process's threads have spent ready to run but without a core."""
+    """Seconds that this process's threads have spent ready to run but without a core.
+
+    The kernel does not count those for which a virtual machine's host has taken the core. They are
+    known only if the calling thread has never blocked: then all time that it did not run is such.
+    """
 
     def __init__(self):
         self._files = {}
@@ -58,6 +62,14 @@ class Waiting:
                     self._files[thread] = os.open(f"/proc/self/task/{thread}/schedstat", 0)
 
     def mark(self):
+        return self._waits(), *_blocks_and_idleness()
+
+    def since(self, mark):
+        (waits, blocks, idle), (blocks_now, idle_now) = mark, _blocks_and_idleness()
+        waited = sum(now - waits[thread] for thread, now in self._waits().items()) / 1e9
+        return max(waited, idle_now - idle) if blocks_now == blocks else waited
+
+    def _waits(self):
         marks = {}
         for thread, file in list(self._files.items()):
             try:
@@ -66,8 +78,10 @@ class Waiting:
                 os.close(self._files.pop(thread))
         return marks
 
-    def since(self, before):
-        return sum(now - before[thread] for thread, now in self.mark().items()) / 1e9
+
+def _blocks_and_idleness():
+    blocks = resource.getrusage(resource.RUSAGE_THREAD).ru_nvcsw
+    return blocks, time.perf_counter() - time.thread_time()
 
 
 class Looks:

@@ -10,7 +10,7 @@ import pytest
 from tests.faults import check_cache, check_saves, clocks
 from tests.faults.disks import Disks
 from tests.faults.history import Reader, Writer
-from tests.faults.load import Looks
+from tests.faults.load import Looks, Waiting
 
 
 def write(folder, *events):
@@ -90,6 +90,17 @@ def test_before_the_first_look_neither_work_nor_sleep_is_excused(
     so_far.passed, so_far.waited = 70, waited + 50  # which the next look shows
     time.monotonic()
     assert (looks.without_core_before, looks.stop(70)) == (excused, 0)
+
+
+@pytest.mark.parametrize(("blocks", "excused"), [(0, 15), (1, 0)])
+def test_time_that_the_host_took_is_excused_but_not_sleep(monkeypatch, blocks, excused):
+    so_far = SimpleNamespace(passed=0, worked=0, ru_nvcsw=0)
+    monkeypatch.setattr(time, "perf_counter", lambda: so_far.passed)
+    monkeypatch.setattr(time, "thread_time", lambda: so_far.worked)
+    monkeypatch.setattr("resource.getrusage", lambda _: so_far)
+    mark = (waiting := Waiting()).mark()
+    so_far.passed, so_far.worked, so_far.ru_nvcsw = 20, 5, blocks
+    assert waiting.since(mark) == excused
 
 
 def test_a_wait_after_a_call_has_ended_excuses_nothing(monkeypatch):

@@ -4,6 +4,7 @@ It takes turns at puts, lookups and solves through the gates, and ends on SIGTER
 """
 
 import json
+import resource
 import signal
 import sys
 import time
@@ -55,12 +56,19 @@ def waits_for_a_core():
     return waits
 
 
+def times_blocked():
+    return resource.getrusage(resource.RUSAGE_THREAD).ru_nvcsw
+
+
 def timed(call, *arguments, **options):
-    before, began = waits_for_a_core(), time.monotonic()
+    """A thread that never blocked has lacked a core whenever it did not run, also by the host."""
+    before, blocks = waits_for_a_core(), times_blocked()
+    used, began = time.thread_time(), time.monotonic()
     result = call(*arguments, **options)
     seconds = time.monotonic() - began
+    idle = (seconds - (time.thread_time() - used)) * (times_blocked() == blocks)
     waited = sum(wait - before.get(thread, 0) for thread, wait in waits_for_a_core().items())
-    return result, {"seconds": seconds, "waited": waited}
+    return result, {"seconds": seconds, "waited": max(waited, idle)}
 
 
 def point(turn):

@@ -44,3 +44,6 @@ A process that is confined to one core still sleeps. Its node's cache process ma
 ## What is left
 
 One lookup in twenty still sleeps, when a thread of its client's takes the interpreter. Those are the ones that were still late.
+
+The host can also take a running core, for up to 3.6 ms in the waits above. The fault tests blamed the cache for that, and one hit that was late in this way would have failed them.
+Their recorders now count it as a wait for a core, but only in a call whose thread never blocked. A lookup that sleeps is excused nothing more than before.
