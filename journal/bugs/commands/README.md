@@ -17,6 +17,7 @@
 | [a-kill-while-replacing-a-folder-volume](a-kill-while-replacing-a-folder-volume.md) | A kill while `--overwrite` replaced a TIFF or Zarr volume left nothing at `--out` | 0.3.0 | fixed |
 | [a-killed-take-over-left-a-draft](a-killed-take-over-left-a-draft.md) | A kill while `--no-checks` took over a refused solve left a hidden draft for good | 0.3.0 | Replaced: The take-over, by [doubtful-volumes](../../decisions/job/doubtful-volumes.md) |
 | [a-late-cancel-claimed-to-have-cancelled](a-late-cancel-claimed-to-have-cancelled.md) | `jobs cancel` says so if the job had finished | 0.5.0 | fixed |
+| [a-mosaic-forgot-what-its-tiles-knew](a-mosaic-forgot-what-its-tiles-knew.md) | Mosaics refused slabs at other stage heights, and were silent on relative or unequal densities. | 0.6.0 | fixed |
 | [a-moved-batch-gave-a-name-to-another-scan](a-moved-batch-gave-a-name-to-another-scan.md) | After a move, a scan's content decides whether it has a name | 0.5.0 | fixed |
 | [a-named-volume-passed-for-another-length](a-named-volume-passed-for-another-length.md) | A job that was lengthened after it had named its volume reported the old volume as the new | 0.6.0 | fixed |
 | [a-page-showed-another-runs-volume](a-page-showed-another-runs-volume.md) | `report` showed another run's slices as this run's | 0.3.0 | fixed |
@@ -44,7 +45,6 @@
 | [another-volumes-shifts-were-replaced](another-volumes-shifts-were-replaced.md) | A list of shifts or a batch's report stays with a volume that stays | 0.5.0 | fixed |
 | [another-work-folder-deleted-a-draft](another-work-folder-deleted-a-draft.md) | The same command with another `--work-dir` deleted a running job's draft | 0.3.0 | fixed |
 | [batch-names-of-sweeps](batch-names-of-sweeps.md) | A batch gives no scan a name that ends like a sweep's or a doubtful volume's | 0.4.0 | fixed |
-| [bug-a-mosaic-forgot-what-its-tiles-knew](bug-a-mosaic-forgot-what-its-tiles-knew.md) | Mosaics refused slabs at other stage heights, and were silent on relative or unequal densities. | 0.6.0 | fixed |
 | [cancel-in-a-copy-harms-the-original](cancel-in-a-copy-harms-the-original.md) | `jobs cancel` in a copy of a work folder deleted the original's draft and saves | 0.3.0 | fixed |
 | [cancel-in-the-old-folder-harmed-the-copy](cancel-in-the-old-folder-harmed-the-copy.md) | `jobs cancel` in the folder that a job was copied from deleted the saves and draft of the copy | 0.3.0 | fixed |
 | [changed-scan-blocks-its-command](changed-scan-blocks-its-command.md) | A scan that changed under a job without its command blocked that command | 0.3.0 | fixed |

@@ -30,9 +30,8 @@
 | [an-opaque-rods-edge-taken-for-a-blocked-beam](an-opaque-rods-edge-taken-for-a-blocked-beam.md) | On a few dozen columns, views in which an opaque rod covered one more column were left out as blocked | 0.3.0 | fixed |
 | [an-unfitted-beam-stayed-in-silence](an-unfitted-beam-stayed-in-silence.md) | The run asks about a beam that changed behind a wide sample with little tilt, and about a light bar that passes for one | 0.5.0 | fixed |
 | [binning-filled-empty-pixels](binning-filled-empty-pixels.md) | Pixels that counted nothing were given light before they were averaged | 0.5.0 | fixed |
-| [blank-darks](blank-darks.md) | Blank darks displaced the real ones | 0.3.0 | open |
+| [blank-darks](blank-darks.md) | Blank darks displaced the real ones | 0.3.0 | fixed |
 | [bright-ratio-unhooked-the-monitor](bright-ratio-unhooked-the-monitor.md) | --bright-ratio or separate flats mis-scaled a scan with a beam monitor | 0.5.0 | fixed |
-| [bug-flat-views-of-phase-stayed-in](bug-flat-views-of-phase-stayed-in.md) | Views that ptychography left flat passed for air. They now stop the run. | 0.6.0 | fixed |
 | [darks-of-an-odd-name-were-passed-over](darks-of-an-odd-name-were-passed-over.md) | A scan of counts without darks asks for them, in place of a search for files that look like darks | 0.6.0 | fixed |
 | [darks-of-another-exposure](darks-of-another-exposure.md) | Darks of another exposure were subtracted in silence | 0.3.0 | Replaced: Its short exposures, by [what-the-files-recorded-was-ignored](../files/what-the-files-recorded-was-ignored.md) |
 | [darks-read-as-flats](darks-read-as-flats.md) | TIFF darks among or beside the flats were neither used nor named | 0.5.0 | fixed |
@@ -40,6 +39,7 @@
 | [declared-fringes-passed-in-silence](declared-fringes-passed-in-silence.md) | Phase fringes spoilt a volume in silence, though the file declared the distance that makes them | 0.5.0 | open |
 | [empty-frames-of-a-compact-sample](empty-frames-of-a-compact-sample.md) | Empty projections were kept if the sample covered under a fifth of the frame | 0.3.0 | fixed |
 | [faults-that-look-like-a-sample](faults-that-look-like-a-sample.md) | Faults of the beam, the exposure or the references give a wrong volume that no screening can find | 0.3.0 | open |
+| [flat-views-of-phase-stayed-in](flat-views-of-phase-stayed-in.md) | Views that ptychography left flat passed for air. They now stop the run. | 0.6.0 | fixed |
 | [flats-amid-the-scan](flats-amid-the-scan.md) | Flats taken amid a scan, or averaged over it, mis-scaled every view | 0.5.0 | fixed |
 | [fringed-scans-passed-in-silence](fringed-scans-passed-in-silence.md) | Most fringed scans got a poor volume without a word; light above the open beam, chosen in neighbouring views, now shows them without knowing the noise | 0.4.0 | open |
 | [gaps-were-filled-before-the-beam-was-fitted](gaps-were-filled-before-the-beam-was-fitted.md) | The small solve that fills a detector's gaps fits a wide sample's beam first | 0.5.0 | fixed |

@@ -1,6 +1,6 @@
 ---
 summary: Blank darks displaced the real ones
-status: open
+status: fixed
 release: 0.3.0
 ---
 
@@ -18,4 +18,4 @@ release: 0.3.0
   lit only if the camera also gives one count a photon. Those are the very frames of a photon counter.
 - **Test:** `tests/scans/test_blank_darks.py`.
 
-**Still open,** as an independent tester, a model, found: if there are several darks and all are zero, they pass even on a camera with an offset. It has no test yet.
+**Several darks that were all zero** still passed on a camera with an offset, as an independent tester, a model, found. Since 0.6.0 the run asks about them, unless the flats show a photon counter (`tests/scans/test_missing_darks.py`).

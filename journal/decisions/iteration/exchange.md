@@ -20,7 +20,7 @@ The first exchange pulled one piece at a time: a request, the piece and the resu
 peer. That was about 400 messages a node and iteration, each of which wakes a thread that needs the
 interpreter's lock. In a virtual machine, handing an empty task to a thread cost 25 to 90 µs, a round
 trip of 8 bytes 0.14 ms, and one of 256 KB each way 0.56 ms. We had expected bytes to be the cost, from
-the study's 1.36 GB/s. It was as much the messages.
+a prototype's 1.36 GB/s. It was as much the messages.
 
 Seconds in the plane stage of 80 exact iterations at 256²×64, on 2 nodes and 8 cores of a shared
 machine, single runs:

@@ -22,7 +22,7 @@ to volume, for three runs each:
 
 Drift was under 0.01%, every run committed 3 or 4 saves, and the largest worker took 430 to 510 MiB.
 
-**It missed its target of 1.3×, and it did harm.** The study put a plane's convolution at 10.8 ms and
+**It missed its target of 1.3×, and it did harm.** An early estimate put a plane's convolution at 10.8 ms and
 a hit at about 0.5 ms. By this commit the convolution was native code and several times cheaper, while
 a hit still paid for both exchanges. The plane stage took 25 s of the 33, nearly all of it in the
 exchange. The cost rule saw that hits saved nothing and stepped aside, which is why there are almost
