@@ -78,6 +78,15 @@ def test_its_reconstructions_write_a_volume(manual, page, tmp_path, monkeypatch)
     assert glob("volume.h5") + glob("notebook.h5") + glob("volumes/*.h5")
 
 
+def test_its_trial_suggests_an_axis(tmp_path, monkeypatch):
+    """The two lines of its page on finding the geometry."""
+    monkeypatch.chdir(tmp_path)
+    subprocess.run(command("simulate", "scan.h5", "--size", "48"), check=True)
+    result = nearhit.find_geometry("scan.h5", "try", lamino_angle=20, out="rock.h5")
+    suggestion, _, trials = result.suggestion, result.doubt, result.trials
+    assert trials and suggestion == pytest.approx(24, abs=1)
+
+
 @pytest.mark.parametrize("example", ["laminography_fista", "pyproximal_fista", "scipy_lsqr"])
 def test_its_examples_end_at_the_exact_answer(manual, example):
     pytest.importorskip("pyproximal")

@@ -204,7 +204,7 @@ def plan(
         print(json.dumps(facts | {key: size for key, size, _ in rows}))
         return
     print(f"Solved grid {geometry.n}×{geometry.n}×{geometry.nz}, output {size_text(output)}.")
-    print(f"On each of {nodes} nodes with {cores} cores:")
+    print(f"On each of {nodes} nodes with {cores} core{'s' * (cores != 1)}:")
     for _, size, label in rows:
         print(f"  {label:26}{size_text(size):>10}")
     if min(threads := (budget.threads.setup, budget.threads.planes, budget.threads.rows)) < cores:

@@ -135,7 +135,7 @@ def summary(report: RunReport, noticed: Container[str] = ()) -> str:
     if report.near_misses:
         parts.append(f"{report.near_miss_rate:.0%} near misses")
     if report.iterations:
-        parts.append(f"{len(report.saved)} saves")
+        parts.append(f"{len(report.saved)} save{'s' * (len(report.saved) != 1)}")
     if report.resumed_from:
         parts.append(f"resumed from iteration {', '.join(map(str, report.resumed_from))}")
     if report.repaired_pixels:
