@@ -45,14 +45,15 @@ def test_inputs_have_their_own_digests(kind):
         assert sketch.digest(one) != sketch.digest(other)
 
 
-def test_an_undeclared_operator_never_answers_for_a_near_input():
+def test_an_undeclared_operator_never_answers_for_a_near_input(monkeypatch):
+    monkeypatch.setattr("nearhit.cache.operator_entries.DEADLINE", 10.0)
     with nearhit.connect(None, job="masks", geometry={}, tolerance=0.1) as cache:
         operator, hits = cache.operator("same"), 0
         for number, (one, other) in enumerate(pairs("on a level ground", 500)):
             assert operator.put(one, one, location=number)
             assert operator.lookup(other, location=number) is None
             hits += operator.lookup(one, location=number) is not None
-        assert hits > 250 and cache.stats()["near"] == 1000
+        assert hits == 500 and cache.stats()["near"] == 1000
 
 
 @each_kind

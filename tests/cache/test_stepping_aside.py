@@ -330,6 +330,7 @@ def test_a_split_operator_gains_or_steps_aside(monkeypatch, solver, useful):
     """On a clock that only the computing and the making of keys move."""
     clock, of_rows = [0.0], Sketch.of_rows
     monkeypatch.setattr(time, "perf_counter", lambda: clock[0])
+    monkeypatch.setattr("nearhit.cache.split.stream.DEADLINE", 10.0)
 
     def keyed(*arguments):
         clock[0] += 0.1 * (arguments[0] is cache._context.sketch)
