@@ -214,6 +214,14 @@ RUNS = SHARED_FROM + 3 * len(SHARED)
 
 
 def scenario(seed):
+    """`flip_arenas` waits for hits, which a job that saves in every other iteration never has."""
+    drawn = _drawn(seed)
+    if ("flip_arenas",) in drawn.faults and drawn.save_every in (1, 2) and not drawn.offload:
+        return replace(drawn, save_every=drawn.save_every + 2)
+    return drawn
+
+
+def _drawn(seed):
     if seed >= SHARED_FROM:
         return _shared(seed)
     if seed >= RELAYS_FROM:
