@@ -5,7 +5,7 @@ import time
 import numpy as np
 import pytest
 
-from nearhit.team.transit import share_out
+from nearhit.team.transit import share_lost, share_out
 from tests.team.ranks import on_each_rank
 
 
@@ -17,6 +17,11 @@ def test_only_the_slow_end_of_a_connection_is_blamed(end):
     expected = np.zeros((2, 5))
     expected[end, 2] = 1
     np.testing.assert_allclose(sum(share_out(seconds(n), n, 5) for n in range(5)), expected)
+
+
+@pytest.mark.parametrize(("needless", "lost"), [(0, 0.04), (1, 0.03), (4, 0), (5, 0)])
+def test_a_repeat_that_the_peer_got_twice_is_no_loss(needless, lost):
+    assert share_lost(4, 1000, 40, needless) == pytest.approx(lost)
 
 
 def test_the_kernel_counts_the_time_but_not_that_of_a_reader_that_is_behind():

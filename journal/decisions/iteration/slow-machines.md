@@ -119,6 +119,8 @@ Lateness is gone, with its counting in every message. Each fault is now read whe
   This too takes the kernel's count, since by the clock a starved worker looks the same.
 - **A lost last packet** held the whole team for TCP's 200 ms. The mesh now asks for 50 ms, which Linux allows from 6.15. At 25 ms, the iterations under 5% of loss took 13.1 and 15.6 s, against 19.4 and 19.5.
   We took 50 to stay above a delayed acknowledgement.
+- **Needless repeats** at first counted as losses, so an independent test, run by a model, was told of lossy links in 9 of about 45 jobs with sound links and starved workers.
+  TCP probes a peer that is late to acknowledge, and that peer then reports the duplicate. Such repeats are now taken off: all 348 on four sound machines that shared one core, and under a tenth of 9,413 in two jobs of which one had a lossy link. That was still named.
 
 A 384²×96 chip on four imitation machines of one core at 1 Gbit/s, on cores that other work disturbed. One run each:
 

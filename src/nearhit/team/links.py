@@ -37,8 +37,8 @@ _TCP_INFO = struct.Struct("=BxBB20xI28xI")
 """The state, retries, probes, unacknowledged segments, and milliseconds since the last answer."""
 _TCP_TIMES = struct.Struct("=168xQQ")
 """Microseconds with data to deliver, and those of them in which the peer's reader was behind."""
-_TCP_BYTES = struct.Struct("=200xQQ")
-"""Those sent, and those of them that were sent again."""
+_TCP_BYTES = struct.Struct("=100xI96xQQI")
+"""Segments sent again, bytes sent, bytes sent again, and segments that the peer got twice."""
 _TCP_RTO_MIN_US, _LEAST_RETRY_MICROSECONDS = 45, 50_000
 """The whole team waits for a message's lost last packet, by default for 200 ms. This is just over
 the time for which an acknowledgement may be delayed."""
@@ -234,7 +234,7 @@ class Outbox:
         return (busy - unread) / 1e6
 
     def bytes_and_repeats(self) -> tuple[int, ...]:
-        """What the kernel has sent so far, and how much of that it had to send again."""
+        """The kernel's counts so far, as `_TCP_BYTES` lists them."""
         return _tcp_info(self._socket, _TCP_BYTES) if self._socket else (0, 0)
 
     def close(self, error: Callable[[], Exception]) -> None:

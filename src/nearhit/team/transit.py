@@ -26,9 +26,14 @@ class Transit:
         for peer in mesh.groups.partners:
             if box := mesh.bulk.outboxes.get(peer):
                 now = np.array([box.seconds_in_transit(), *box.bytes_and_repeats()])
-                seconds[peer], sent, repeated = now - self._before.get(peer, 0)
-                self._before[peer], lost[peer] = now, repeated / max(sent, 1)
+                seconds[peer], *counts = now - self._before.get(peer, 0)
+                self._before[peer], lost[peer] = now, share_lost(*counts)
         return np.array([share_out(each, mesh.rank, mesh.size) for each in (seconds, lost)])
+
+
+def share_lost(repeats: float, sent: float, repeated: float, needless: float) -> float:
+    """Of the bytes `sent`. A peer that is late to acknowledge gets `needless` repeats."""
+    return repeated / max(sent, 1) * max(1 - needless / max(repeats, 1), 0)
 
 
 def time_links(mesh: Mesh, size: int) -> np.ndarray:
