@@ -74,8 +74,9 @@ class Scenario:
 
     @property
     def more_iterations(self):
-        """Hits may begin so late that `flip_arenas` leaves the next fault too few."""
-        return 20 * (("flip_arenas",) in self.faults[1:-1])
+        """Hits begin after about 50, which leaves a fault that waits for them too few."""
+        waits = not {("flip_arenas",), ("until_hits",)}.isdisjoint(self.faults)
+        return 20 * (waits and self.cached and not self.offload)
 
 
 def _both(*faults):

@@ -19,6 +19,7 @@ from nearhit.cluster.handle import Cluster
 from nearhit.cluster.launch import local
 from nearhit.engine.error_limits import CLOSING_ITERATIONS
 from nearhit.jobs.records import JobRecords, Progress
+from nearhit.jobs.team import Recovery, Team
 from nearhit.scans.volumes.reading import open_volume
 from tests.jobs.mixing import Spec
 from tests.recon.jobs import TILT, command, distance, reached, read, start_recon, wait_for
@@ -139,6 +140,8 @@ def test_progress_from_before_an_outage_of_the_registry_is_no_answer(stale, tmp_
     cluster = Cluster.open(tmp_path / "cluster", create=True)
     job_records = JobRecords(cluster.registry, "j")
     record = job_records.ledger.create(msgspec.json.encode(Spec(80)))
+    large = Team([], [], [Recovery(0, "the job took on a node", planned=True)], key="seats/j/team")
+    job_records.ledger.raise_epoch(record, large.as_stored_in)
     job_records.progress.post(Progress("j", 80, stale, 3 * (stale == "solving")))
     seconds, answer_at = [0], math.inf
 

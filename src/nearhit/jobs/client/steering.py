@@ -98,7 +98,8 @@ class _Steering:
     def ask_for(self, iterations: int) -> int:
         """What the team makes of it is stored too, so that a crash leaves the end where it is."""
         is_running = statuses(self._cluster).get(self._job) == "running"
-        is_running &= not Team.of(self._record).is_drained
+        team = Team.of(self._record)  # a large one has a key in place of its members
+        is_running &= bool(team.key) or not team.is_drained
         self._asked.post(iterations)
         length = (is_running and self._await_answer(iterations)) or max(iterations, self._soonest)
         record = self._job_records.ledger.read()
