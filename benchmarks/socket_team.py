@@ -31,6 +31,7 @@ from nearhit.backends.host.hardware import Hardware
 from nearhit.cache.policy.gates import DEFAULT_TOLERANCE
 from nearhit.engine.problem import Problem
 from nearhit.jobs.worker.listener import Listener
+from nearhit.jobs.worker.saving import NOTICE_STEPS
 from nearhit.lamino.operators.whole import Operator
 from nearhit.lamino.solver.survey import Survey
 from nearhit.recon.start.fresh_memory import touch_state
@@ -91,6 +92,8 @@ def work(rank, folder, options, parent):
         mesh.barrier()
         count()
         while engine.iteration < options.iterations:
+            if engine.iteration + NOTICE_STEPS in options.saves:
+                engine.clear_debts()
             engine.iterate()
             count()
         engine.stop()
@@ -146,6 +149,7 @@ def main():
     parser.add_argument("--nodes", type=int, default=2)
     parser.add_argument("--iterations", type=int, default=80, help="stop after so many of 80")
     parser.add_argument("--fast-links", action="store_true", help="use their codes")
+    parser.add_argument("--saves", type=int, nargs="*", default=[], help="clear debts for these")
     parser.add_argument("--judge", action="store_true", help="compare with the exact volume")
     options = parser.parse_args()
     threadpool_limits(1)

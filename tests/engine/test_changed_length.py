@@ -55,6 +55,7 @@ def test_a_resume_just_before_the_end_leaves_no_larger_error():
         ({"iterations": 36}, (Route.NEAR,)),
         ({"tv": 0.3}, (Route.NEAR,)),
         ({"bright": 60}, (Route.NEAR, Route.LINKS)),
+        ({"tilt": -55, "bright": 5}, (Route.NEAR, Route.LINKS)),
         ({"bright": 30, "tilt": 20}, ()),
         ({"bright": 300, "tilt": 20}, (Route.NEAR, Route.LINKS)),
     ],
@@ -66,6 +67,8 @@ def test_solves_whose_faint_features_rounding_moved_are_exact(changes, exact_on,
     for route in Route.NEAR, Route.LINKS:
         is_exact = chosen(trial.problem(), trial.survey, False, route).tolerance is None
         assert is_exact == (route in exact_on)
+    asked_for = chosen(trial.problem(), trial.survey, True, Route.LINKS)
+    assert (asked_for.tolerance is None) == (Route.LINKS in exact_on)
 
 
 def test_a_short_incremental_solve_keeps_faint_features_at_the_worst_spots():

@@ -7,7 +7,7 @@ from benchmarks.reuse.one_node import one_node
 from benchmarks.reuse.trials import Case, Trial
 from benchmarks.reuse.worst_spots import worst_spots
 from nearhit.backends.cpu.misses import CodedMisses
-from nearhit.cache.local.codes import OWED, PIECE, kept_bytes
+from nearhit.cache.local.codes import OWED, PIECE, WHOLE, kept_bytes
 from nearhit.scans.volumes.drift import CONTRAST_LIMIT
 from tests.engine.team import on_team
 from tests.recon.hooks import hit_early
@@ -64,24 +64,25 @@ def test_a_solve_that_winds_down_has_repaid_its_hits(way, monkeypatch):
     assert stops == {0: 17, 1: 17}
 
 
-@pytest.mark.parametrize("fast_links", [False, True])
-@pytest.mark.parametrize("banded", [False, True])
-def test_no_piece_beside_dense_beads_is_rounded_far_too_coarsely(banded, fast_links, monkeypatch):
-    answer, units = CodedMisses._answer, []
+@pytest.mark.parametrize("route", ["rounded", "fast", "offloaded", "fast offloaded", "forgetful"])
+def test_no_piece_beside_dense_beads_is_rounded_far_too_coarsely(route, monkeypatch):
+    answer, units, forgets = CodedMisses._answer, [], route == "forgetful"
+    banded = forgets or "offloaded" in route
+    monkeypatch.setattr("nearhit.engine.payoff.gains_from_increments", lambda *_: True)
 
     def note(self, plane, source, target, *others, **options):
         answer(self, plane, source, target, *others, **options)
-        if engine.iteration >= 16:
+        if engine.iteration >= 16 and self._bits.answers < WHOLE:
             heads = target.reshape(-1, 2 + PIECE // 8 * self._bits.answers)[:, :2].view("u2")
             unit = (np.uint32((heads & 0x7FFE).max()) << 16).view(np.float32)
             norm = self.rounding.allowed if banded else self.plan.errors[1, plane]
-            g = trial.geometry
+            g, norm = trial.geometry, norm / (64 if forgets else 1)
             units.append(unit * g.n / (6**0.5 * norm * engine.backend.lipschitz * np.cos(g.tilt)))
 
     monkeypatch.setattr(CodedMisses, "_answer", note)
-    trial = Trial(Case("beads", 128, angles=96, **PLATE | {"bright": 60}))
-    way = {"streamed": True, "banded": banded, "fast_links": fast_links}
-    with one_node(trial.problem(), trial.survey, trial.data_term, **way) as engine:
+    trial = Trial(Case("beads", 128, angles=96, **PLATE | {"bright": 12 if forgets else 60}))
+    way = {"streamed": not forgets, "banded": banded, "fast_links": "fast" in route}
+    with one_node(trial.problem(auto=forgets), trial.survey, trial.data_term, **way) as engine:
         while engine.iteration < 40:
             engine.iterate()
     assert 0.5 < max(units) < 8

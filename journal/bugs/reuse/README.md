@@ -22,6 +22,7 @@
 | [slight-tilts-moved-faint-features](slight-tilts-moved-faint-features.md) | At tilts of 5 to 9°, or without TV, hits changed features of 300 millionths by up to 29% | 0.5.0 | fixed |
 | [small-jobs-paid-for-the-cache](small-jobs-paid-for-the-cache.md) | Small or very noisy jobs took up to 1.14 times as long as with `--no-cache` | 0.3.0 | open |
 | [small-markers-in-a-narrow-state](small-markers-in-a-narrow-state.md) | Small, dense markers passed for an even sample, and a narrow state spoilt faint features in line with them | 0.4.0 | Replaced: Its limit of 20, in part, by [squared-counts](../../decisions/iteration/squared-counts.md) |
+| [steep-tilts-moved-faint-features](steep-tilts-moved-faint-features.md) | At steep tilts, or beside very dense parts, even the data term's last bit moves faint features by up to 19%, so such jobs are exact even under --cache on | 0.6.0 | fixed |
 | [stopped-solves-dropped-their-debts](stopped-solves-dropped-their-debts.md) | A resume or a change of length rounded the whole volume and dropped the rounding's debts, which moved faint features by up to 26% | 0.6.0 | fixed |
 | [streaks-hid-crowded-markers](streaks-hid-crowded-markers.md) | In a short solve, or without the floor at zero, crowded markers never counted as a dense part | 0.3.0 | Replaced: Its fix, by [one-rule](../../decisions/reuse/one-rule.md) |
 | [strong-tv-moves-faint-features](strong-tv-moves-faint-features.md) | Under TV weights over 1, a cached solve changed faint features by up to 35%, so such jobs are solved exactly | 0.5.0 | fixed |

@@ -23,4 +23,8 @@ The worst of some 300 aimed features on a plate of 256²×24 at 45°, with beads
 | Fast links | 9.8% | | 2.6% | |
 | The same after a resume at 24 | | 9.4% | | 2.7% |
 
+**One machine's offloaded solve** forgets what it rounds away, and had the same fault: beside thin vias its pieces were 17 to 46 times too coarse, and a feature changed by 15.8%. With the same rule that is 2.6%.
+It also used 16 bits when it needed more, which on that scan was 20 times too coarse in iteration 4. A solve that was ended early kept that error: 10.6%. Such a step is now a refresh.
+On a chip that adds five refreshes, and takes the mean width from 13.9 bits to 15.2.
+
 **Test.** `tests/engine/test_debts.py`.

@@ -20,9 +20,12 @@ release: 0.6.0
 
 Ending a resumed solve at 60 at the soonest gave 7.6%. It was built and dropped, since a crash would then move an end that `jobs finish` has announced.
 
-**The cause remains:** a save holds no debts, and these rules only keep the default away from the samples where that was seen to matter. Tilts between 20° and 45° are not mapped.
-Rounding finely for a few iterations before each save would repay the debts first, and might let the rules go. It needs the engine to know of a save in advance, and was not built.
+**The cause** was that a save holds no debts. Those rules only kept the default away from it, and a second test found 68% after a crash at a tilt of 60°.
+A solve now [clears its debts before each save](../../decisions/reuse/clearing-debts-before-a-save.md). They had been so large because [dense parts overflowed their codes](dense-parts-overflowed-their-codes.md). With both cures the 29% became 3.3%.
+[The limits on the range stay](steep-tilts-moved-faint-features.md), since such samples have no margin even without a resume.
 
-**The cost.** Solder balls and dense markers now lose the cache between machines, unless `--cache on` is given. A resume's first iteration sends twice the bytes.
+Debts are still dropped without notice when an entry is damaged, at the regular fresh starts under a TV weight of 0.3, and by a solve that is lengthened in its last two iterations. Each is one step's rounding, which wide codes keep within four times its allowance.
 
-**Tests.** `tests/engine/test_changed_length.py`.
+**The cost.** Solder balls and dense markers now lose the cache between machines. A resume's first iteration sends twice the bytes.
+
+**Tests.** `tests/engine/test_changed_length.py` and `test_debts.py`.

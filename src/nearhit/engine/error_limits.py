@@ -34,7 +34,7 @@ CLOSING_ITERATIONS = 12
 _EVEN_RANGE = 20.0
 """The most that the densest shade is over the faintest in ordinary samples, such as chips."""
 _EVEN_RANGE_FOR_ROUNDING = 12.0
-"""It is lower since a resume drops what rounding still owes."""
+"""It is lower, since errors are in units of the dense parts and land in the light ones."""
 _SLIGHT_TILT, _WEAK_TV, _IF_UNDAMPED = math.radians(10), 0.3, 0.3
 """Under that tilt every plane is stiff, and under that weight errors hardly fade. Either leaves
 that share of the detail."""

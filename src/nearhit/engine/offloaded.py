@@ -14,7 +14,7 @@ from collections.abc import Container
 import numpy as np
 
 from nearhit.cache.local.codes import STEPPED_WIDTHS
-from nearhit.cache.policy.rounding import WHOLE, Bits, fewest_bits, first_within, widened
+from nearhit.cache.policy.rounding import COARSEST, WHOLE, Bits, fewest_bits, first_within, widened
 from nearhit.cache.turns.allowance import Moment
 from nearhit.cache.turns.ledger import Momenta, repayment_of
 from nearhit.cache.turns.planner import WEAK_DAMPING, stepped_room
@@ -61,7 +61,7 @@ class OffloadedSolve(EveryPlane):
         self._to_plane = math.sqrt(math.cos(g.tilt) / g.convolved_planes)
         self._change = 0.0  # this node's, in the last step
         self._sent: list[float] = []  # the planes' root mean square, of the last two steps
-        self._peaks = np.zeros((2, self._planes))  # of the last step's codes, as `widened` has them
+        self._peaks = np.full((2, 1), np.inf)  # of the last codes, as `widened` takes them
         self._gain = 1.0  # how much of a step the operator has passed on
         self._density, self._density_due, self._is_damaged = 0.0, _FIRST_DENSITY, False
         self._used: Rounding | None = None  # by the last step
@@ -87,7 +87,9 @@ class OffloadedSolve(EveryPlane):
         return np.r_[self._change, squares[0].sum(), damaged, squares[2:].ravel()]
 
     def judge(self, total: np.ndarray, done: int, iterations: int) -> None:
-        (change, answers, damaged), self._peaks = total[:3], np.sqrt(total[3:]).reshape(2, -1)
+        change, answers, damaged = total[:3]
+        if self._used and not self._used.is_refresh:
+            self._peaks = np.sqrt(total[3:]).reshape(2, -1)
         self._is_damaged |= bool(damaged)
         if self._used and not self._used.is_refresh and self._sent and self._sent[-1] and answers:
             self._gain = math.sqrt(answers / self._planes) / (self._norm * self._sent[-1])
@@ -129,7 +131,10 @@ class OffloadedSolve(EveryPlane):
         if not passes.carries:
             on_inputs = _SHARE_FOR_INPUTS / max(at.leeway, 1)
             error = allowed * min(on_inputs, _SHARE_FOR_ANSWERS / self._gain)
+            if first_within(_FORGETFUL_WIDTHS, step, COARSEST * error) == WHOLE:
+                return Rounding(Bits(WHOLE, WHOLE))
             bits = min(first_within(_FORGETFUL_WIDTHS, step, error), _FORGETFUL_WIDTHS[-1])
+            bits = widened(Bits(bits, bits), self._peaks, np.array(error), _FORGETFUL_WIDTHS).inputs
             return Rounding(Bits(bits, bits), allowed)
         repayment = repayment_of(Momenta.at(at.iteration, momentum), clears)
         if not self._sent:

@@ -1,6 +1,6 @@
 """Whether a solve uses the cache: where that is unsafe, and where it doesn't pay.
 
-The problem alone decides, so no volume depends on a clock.
+The problem alone decides, and never a clock.
 """
 
 import math
@@ -12,6 +12,7 @@ from msgspec.structs import replace
 from nearhit.engine import error_limits
 from nearhit.engine.incremental import SHORT_SOLVE, stiff_planes
 from nearhit.engine.problem import Problem
+from nearhit.lamino.geometry import Geometry
 from nearhit.lamino.solver.survey import DEFAULT_TV_WEIGHT, DEFAULT_WEIGHTING, Survey
 
 ALWAYS_CACHE_VARIABLE = "NEARHIT_ALWAYS_CACHE"
@@ -28,7 +29,8 @@ _MOST_RANGE, _MOST_RANGE_FOR_HALVES = 28.0, 14.0
 """The densest shade over the faintest, beyond which any rounding or half floats lose too much.
 See `journal/bugs/reuse/half-floats-beside-dense-beads.md`."""
 _STEEP, _MOST_RANGE_IF_STEEP = math.radians(20.5), 12.0
-"""The same where a resume's unpaid debts do. See `stopped-solves-dropped-their-debts.md` there."""
+_STEEPEST = math.radians(45.5)
+"""A wide missing cone damps no error. See `steep-tilts-moved-faint-features.md` there."""
 _USUAL_ITERATIONS = 80  # a shorter solve closes its errors with exact steps
 _WEAKEST_TV = 0.1
 _STRONGEST_TV = 0.1
@@ -63,10 +65,19 @@ def is_too_sensitive(problem: Problem, survey: Survey) -> bool:
     Strong TV flattens them and enlarges every error. Hardly any, or a low weighting, damps none.
     See `journal/bugs/reuse/strong-tv-moves-faint-features.md`.
     """
+    if is_too_steep_or_uneven(problem.geometry, survey):
+        return True
     weights = problem.tv_weights
     is_strong = max(weights) > DEFAULT_TV_WEIGHT
     is_strong |= error_limits.tv_strength(survey, weights) > _STRONGEST_TV
     return is_strong or min(weights) < _WEAKEST_TV or problem.geometry.weighting < DEFAULT_WEIGHTING
+
+
+def is_too_steep_or_uneven(geometry: Geometry, survey: Survey) -> bool:
+    """Whether the dense parts' errors could swamp the faint features of the rest."""
+    tilt, shades = abs(geometry.tilt), survey.shades
+    most_range = _MOST_RANGE_IF_STEEP if tilt > _STEEP else _MOST_RANGE
+    return tilt > _STEEPEST or shades.densest > most_range * shades.faintest
 
 
 def gains_from_increments(problem: Problem, survey: Survey) -> bool:
@@ -85,9 +96,6 @@ def _may_pay(problem: Problem, survey: Survey, route: Route) -> bool:
     if route is Route.CRAMPED:
         return False
     if error_limits.is_level(geometry):  # where even a last bit can spoil a light part's features
-        return False
-    most_range = _MOST_RANGE_IF_STEEP if abs(geometry.tilt) > _STEEP else _MOST_RANGE
-    if survey.shades.densest > most_range * survey.shades.faintest:
         return False
     width = _LEAST_WIDTH_OVER_SOCKETS if over_sockets else _LEAST_WIDTH
     voxels = geometry.n**2 * geometry.nz

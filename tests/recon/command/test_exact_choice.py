@@ -36,11 +36,9 @@ def says_so(run):
     return any("solved exactly" in notice for notice in run.notices)
 
 
-@pytest.mark.parametrize(
-    ("size", "bright"), [(32, 0), (256, 0), (320, 1000)], ids=["tiny", "small", "markers"]
-)
-def test_a_job_that_cannot_gain_is_solved_exactly_unless_the_cache_is_on(size, bright, tmp_path):
-    write(tmp_path, size, bright=bright, **{"dose": 1e6} if bright else {})
+@pytest.mark.parametrize("size", [32, 256])
+def test_a_job_that_cannot_gain_is_solved_exactly_unless_the_cache_is_on(size, tmp_path):
+    write(tmp_path, size)
     run, exact = solve(tmp_path, slices=32), solve(tmp_path, "exact.h5", slices=32, cache="off")
     assert says_so(run) and not (run.cache or run.lookups or says_so(exact))
     assert np.array_equal(read(run.volumes[0]), read(exact.volumes[0]))
@@ -49,9 +47,13 @@ def test_a_job_that_cannot_gain_is_solved_exactly_unless_the_cache_is_on(size, b
 
 
 @pytest.mark.parametrize(("size", "memory", "used"), [(32, None, None), (320, "1G", 0.013)])
-def test_typing_the_default_tolerance_gives_the_same_job_and_volume(size, memory, used, tmp_path):
+def test_typing_the_default_tolerance_gives_the_same_job_and_volume(
+    size, memory, used, tmp_path, monkeypatch
+):
+    monkeypatch.setenv(SOCKETS_ONLY_VARIABLE, "1" if memory else "")
     write(tmp_path, size)
     job = {"iterations": 40, "slices": 32, "memory": memory, "overwrite": True}
+    job["save_every"] = 20  # a cached volume's last bits depend on when it was saved
     left_out = solve(tmp_path, **job)
     volume = read(left_out.volumes[0])
     typed = solve(tmp_path, tolerance=0.1, restart=True, **job)
@@ -126,10 +128,12 @@ def test_other_jobs_keep_the_cache(scan, memory, tmp_path, monkeypatch):
     assert run.cache and run.lookups and not says_so(run)
 
 
-def test_a_job_with_dense_markers_is_solved_exactly_even_over_sockets(tmp_path, monkeypatch):
+@pytest.mark.parametrize("cache", ["auto", "on"])
+def test_a_job_with_dense_markers_is_solved_exactly_even_over_sockets(cache, tmp_path, monkeypatch):
     monkeypatch.setenv(SOCKETS_ONLY_VARIABLE, "1")
     write(tmp_path, 320, bright=1000, dose=1e6)
-    assert says_so(solve(tmp_path, memory="1G", slices=32, iterations=5))
+    run = solve(tmp_path, memory="1G", slices=32, iterations=5, cache=cache)
+    assert not run.cache and any("far denser" in notice for notice in run.notices)
 
 
 def test_an_incremental_job_resumes_on_other_nodes(tmp_path, gate):

@@ -9,7 +9,7 @@ WIDTHS = (2, 3, 4, 5, 6, 8, 10, 12, 16, WHOLE)
 """The bits that codes can have."""
 _LEAST_ANSWER = 3  # an answer's error, unlike an input's, reaches what the operator doesn't see
 _LOST = 1.8  # rounding to b bits loses about this over 2**b of a difference's norm
-_COARSEST = 4.0
+COARSEST = 4.0
 """The most that one piece's unit may be over the step that is allowed on the whole. See
 `journal/bugs/reuse/dense-parts-overflowed-their-codes.md`."""
 
@@ -31,15 +31,17 @@ def fewest_bits(inputs: float, answers: float, allowed: float) -> Bits:
     return Bits(out, max(back, _LEAST_ANSWER))
 
 
-def widened(bits: Bits, peaks: np.ndarray, errors: np.ndarray) -> Bits:
+def widened(
+    bits: Bits, peaks: np.ndarray, errors: np.ndarray, widths: tuple[int, ...] = WIDTHS
+) -> Bits:
     """At least these bits, and enough for pieces that are far larger than the rest.
 
     Both arrays are `[inputs or answers, location]`. The `peaks` are the norms that rounding would
     have lost of the last differences, with their largest value as its step.
     """
     with np.errstate(all="ignore"):
-        levels = np.where(peaks > 0, peaks / errors, 0).max(axis=1) / _COARSEST
-    needed = (next((b for b in WIDTHS if 2 ** (b - 1) >= each), WHOLE) for each in levels)
+        levels = np.where(peaks > 0, peaks / errors, 0).max(axis=1) / COARSEST
+    needed = (next((b for b in widths if 2 ** (b - 1) >= each), WHOLE) for each in levels)
     return Bits(*(max(a, min(b, WIDTHS[-2])) for a, b in zip(bits, needed, strict=True)))
 
 

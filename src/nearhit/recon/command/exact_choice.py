@@ -4,7 +4,7 @@ from msgspec.structs import replace
 
 from nearhit.backends.host.arrays import Form
 from nearhit.cluster.membership.member import Member
-from nearhit.engine.payoff import Route, chosen, is_too_sensitive
+from nearhit.engine.payoff import Route, chosen, is_too_sensitive, is_too_steep_or_uneven
 from nearhit.recon.job.options import Options
 from nearhit.recon.job.prepared import PreparedJob
 from nearhit.recon.job.spec import JobSpec
@@ -19,6 +19,10 @@ _EXACT = (
 _TOO_SENSITIVE = (
     "at a --tv-weight over 1 or under 0.1, a --weighting under 0.5, or in a very noisy scan, the "
     "cache could change faint features, so this job is solved exactly"
+)
+_TOO_STEEP_OR_UNEVEN = (
+    "at a tilt over 45°, or beside parts that are far denser than the rest, the cache could change "
+    "faint features, so this job is solved exactly"
 )
 
 
@@ -42,4 +46,6 @@ def notices(spec: JobSpec, options: Options) -> list[str]:
     is_exact = spec.problem.tolerance is None and not spec.problem.direct
     if not is_exact or options.no_cache or spec.iterates_again:
         return []
+    if is_too_steep_or_uneven(spec.problem.geometry, spec.survey):
+        return [_TOO_STEEP_OR_UNEVEN]
     return [_TOO_SENSITIVE if is_too_sensitive(spec.problem, spec.survey) else _EXACT]
