@@ -80,7 +80,7 @@ def test_no_piece_beside_dense_beads_is_rounded_far_too_coarsely(route, monkeypa
             units.append(unit * g.n / (6**0.5 * norm * engine.backend.lipschitz * np.cos(g.tilt)))
 
     monkeypatch.setattr(CodedMisses, "_answer", note)
-    trial = Trial(Case("beads", 128, angles=96, **PLATE | {"bright": 12 if forgets else 60}))
+    trial = Trial(Case("beads", 128, angles=96, **PLATE | {"bright": 40 if forgets else 60}))
     way = {"streamed": not forgets, "banded": banded, "fast_links": "fast" in route}
     with one_node(trial.problem(auto=forgets), trial.survey, trial.data_term, **way) as engine:
         while engine.iteration < 40:

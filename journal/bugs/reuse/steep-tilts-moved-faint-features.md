@@ -13,7 +13,7 @@ But a wide missing cone damps no error. On pads at 60°, the last bit of the dat
 **Fix.** Above 45° every job is solved exactly. So is an uneven sample, now under `--cache on` too: that option overrides what the cache costs, and never what is safe.
 
 **The limits on the range stay.** With both cures in, 106 fresh scans at 25 to 45° were made as uneven as a range of 28 allows, and solved 210 times with resumes and early ends.
-Two solves were over 10% (12.7% and 11.6%, with last bits of 2.4% and 5.2%), and four more over 7.5%. All six had a tilt of 45° and a range of 24 to 30. So above 20° the limit is still 12.
+Two solves were over 10% (12.7% and 11.6%, with last bits of 2.4% and 5.2%), and five more over 7.5%. All seven had a tilt of 45° and a range of 24 to 30. So above 20° the limit is still 12.
 
 `--cache on` still overrides the rule for tilts under 5°. On 58 such scans, with resumes and early ends, the first solve foresaw no change over 7%.
 

@@ -12,9 +12,8 @@ from nearhit.recon.queue.capacity import default_form
 
 _ROUTES = {Form.EXACT: Route.CRAMPED, Form.INCREMENTS: Route.NEAR, Form.LEDGERS: Route.LINKS}
 _EXACT = (
-    "the cache would not pay on this job, which is small, brief, thin, offset, untilted, uneven, "
-    "weak in TV or short of memory, so it is solved exactly; --cache on keeps the cache on in a "
-    "new job"
+    "the cache would gain too little on this job, so it is solved exactly; --cache on keeps the "
+    "cache on in a new job"
 )
 _TOO_SENSITIVE = (
     "at a --tv-weight over 1 or under 0.1, a --weighting under 0.5, or in a very noisy scan, the "
