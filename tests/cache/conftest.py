@@ -1,5 +1,14 @@
 import pytest
 
+from nearhit.cache.local import clock
+
+
+@pytest.fixture(autouse=True)
+def no_waits_for_a_core(monkeypatch):
+    """Real ones would be taken off the clocks that tests fake."""
+    monkeypatch.setattr(clock, "waited_for_a_core", lambda: 0.0)
+    monkeypatch.setattr(clock, "_thread", clock._Thread())
+
 
 @pytest.fixture
 def no_horizon(monkeypatch):

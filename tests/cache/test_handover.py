@@ -7,7 +7,9 @@ import pytest
 
 import nearhit
 from nearhit.cache.linear import handover
+from nearhit.cache.linear.places import Places
 from nearhit.cache.remote.fetch import SOCKETS_ONLY_VARIABLE
+from nearhit.cache.remote.notes import Notes
 from nearhit.cluster.launch import local
 from tests.cache.chunks import CHUNKS, DECLARED, ITERATIONS, exactly, normal, solve
 from tests.cache.remote_rig import paused
@@ -33,6 +35,7 @@ def hits(cluster, monkeypatch, request):
 
     def run(chance, differs=lambda client: {}, name=lambda client: None):
         options = {"job": request.node.name, "geometry": chance, "tolerance": 0.1}
+        options["cost_rule"] = False
         owners, random = np.arange(CHUNKS) % CLIENTS, np.random.default_rng(0)
 
         def many(xs):
@@ -46,9 +49,7 @@ def hits(cluster, monkeypatch, request):
         with ExitStack() as stack:
             caches = [
                 stack.enter_context(
-                    nearhit.connect(
-                        cluster, node=f"node{i}", cost_rule=False, **options | differs(i)
-                    )
+                    nearhit.connect(cluster, node=f"node{i}", **options | differs(i))
                 )
                 for i in range(CLIENTS)
             ]
@@ -71,6 +72,14 @@ def test_a_new_owner_gets_the_hits_that_the_last_would_have(hits, monkeypatch, s
     assert own + remote > 0.9 * staying > 0.45 * CHUNKS * ITERATIONS
 
 
+def test_many_chunks_arrive_in_batches(hits, monkeypatch):
+    whole, latest, sizes = hits(1), Notes.latest, set()
+    monkeypatch.setattr("nearhit.cache.linear.calls.NOTES_AT_ONCE", 2)
+    monkeypatch.setattr(Notes, "latest", lambda *a: sizes.add(len(a[1])) or latest(*a))
+    assert sum(hits(1, lambda client: {"job": "in batches"})) > 0.9 * sum(whole) > 0
+    assert max(sizes) == 2
+
+
 @pytest.mark.parametrize("what", ["job", "geometry", "name"])
 def test_nothing_follows_a_chunk_into_another_scope(hits, what):
     if what == "name":
@@ -91,6 +100,18 @@ def test_a_note_that_makes_no_sense_costs_only_hits(hits, monkeypatch, damage):
     decode = handover._decode
     monkeypatch.setattr(handover, "_decode", lambda text: decode(damage(text)))
     assert hits(1) == [0, 0]
+
+
+def test_notes_rest_while_none_arrives(hits, monkeypatch):
+    asked, left = [], []
+    monkeypatch.setattr(Places, "follows", lambda *_: True)
+    monkeypatch.setattr(
+        Notes, "latest", lambda _, scopes, *__: asked.append(1) or [None] * len(scopes)
+    )
+    monkeypatch.setattr(handover, "_text", lambda place, now: left.append(now))
+    hits(1, lambda client: {"cost_rule": True})
+    assert 3 * CLIENTS <= len(asked) < 0.2 * CLIENTS * ITERATIONS
+    assert max(left) >= 32 and len(set(left)) < 0.2 * ITERATIONS
 
 
 def test_a_paused_index_costs_only_hits(hits, cluster, monkeypatch):

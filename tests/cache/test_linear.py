@@ -262,6 +262,21 @@ def test_it_gains_or_steps_aside(useful, cost, told, monkeypatch):
     assert useful or "fresh direction" in stats["stepped_aside"]
 
 
+def test_a_wait_for_a_core_does_not_make_a_cheap_function_seem_dear(monkeypatch):
+    """Each look at the clock takes 0.1 ms. The function takes nothing, but waits for 30 ms."""
+    ticks, waits = count(), []
+
+    def crowded(x, location):
+        waits.append(0.03)
+        return normal(x, location)
+
+    monkeypatch.setattr(time, "monotonic", lambda: next(ticks) * 1e-4 + 0.03 * len(waits))
+    monkeypatch.setattr("nearhit.cache.local.clock.waited_for_a_core", lambda: 0.03 * len(waits))
+    with connect(cost_rule=True, iterations=ITERATIONS) as cache:
+        solve(cache.linear(crowded, **DECLARED).many)
+        assert cache.stats()["lookups"] == 0
+
+
 def test_hits_are_found_after_a_start_that_had_no_hope(monkeypatch):
     """Each look at the clock takes 0.1 ms, and the function 10 ms."""
     ticks, random = count(), np.random.default_rng(3)

@@ -13,8 +13,9 @@ import numpy as np
 from nearhit.cache.identity import modes_identity, name_of
 from nearhit.cache.keys.key import RESOLUTION, as_floats, is_in_range
 from nearhit.cache.keys.path import differences
-from nearhit.cache.linear.handover import Handover
+from nearhit.cache.linear.handover import NOTES_AT_ONCE, Handover
 from nearhit.cache.linear.places import Place, Places
+from nearhit.cache.local.clock import unhindered
 from nearhit.cache.local.entry import Entry
 from nearhit.cache.local.metadata import Metadata
 from nearhit.cache.native import _vectors
@@ -55,6 +56,7 @@ class _Call:
     lead: float = 0.0
     elapsed: float = 0.0  # calls from the last result's input to this one's
     seen: Seen = _UNSEEN
+    waited: float = 0.0  # seconds of its deadline, for its note
     spent: float = 0.0
 
 
@@ -176,21 +178,21 @@ class Calls:
         if not self._total and any(place.called == now - 1 for place in known):
             self._handover.notice_move(now)
         if noted := [place for place in self._places.end_call(now) if place.note is not None]:
-            self._handover.leave(noted, now, self._usage.recompute)
+            self._places.count_chore(self._handover.leave(noted, now, self._usage.recompute))
         self._reaction.end_call()
         self._lives.settling.end_call(now, self._lives.has_held)
         self._now, self._has_calls = now + 1, False
 
     def _look_up(self, calls: list[_Call], arrived: list[_Call], now: int) -> float:
         """Give the hits their results, and plan the misses. Returns the inputs' typical norm."""
-        waited, lives = 0.0, self._lives
-        if arrived:
-            began = time.monotonic()
-            self._handover.take([call.place for call in arrived], now, self._usage.recompute)
+        lives = self._lives
+        for start in range(0, len(arrived), NOTES_AT_ONCE):
+            batch, began = arrived[start : start + NOTES_AT_ONCE], time.monotonic()
+            spent = self._handover.take([call.place for call in batch], now, self._usage.recompute)
             waited = time.monotonic() - began
-            for call in arrived:
-                call.spent = waited / len(arrived)
-        rows = self._summed([self._look(call, now, waited * bool(call.spent)) for call in calls])
+            for call in batch:
+                call.waited, call.spent = waited, spent / len(batch)
+        rows = self._summed([self._look(call, now) for call in calls])
         scale = math.sqrt(sum([row[0] for row in rows]) / len(rows))
         scale = scale if is_in_range(scale) else math.nan
         for call, row in zip(calls, rows, strict=True):
@@ -214,16 +216,16 @@ class Calls:
             call.elapsed = course.middle - middle
         return scale
 
-    def _look(self, call: _Call, now: int, waited: float) -> list[float]:
+    def _look(self, call: _Call, now: int) -> list[float]:
         """Key an input, and read what its plan needs. Returns what is to be summed."""
         place = call.place
-        began, zero, speed = time.monotonic(), self._zero, math.inf
+        deadline = deadline_for((clock := time.monotonic()) - call.waited)
+        began, zero, speed = unhindered(clock), self._zero, math.inf
         key, norm = self._context.sketch.of(call.x)
         if not norm < math.inf:
             key = zero
         orders, result = differences(key, place.path, _ORDERS), place.result
         place.path, place.trail, place.followed = orders[:_ORDERS], orders[:2], now
-        deadline = deadline_for(began - waited)
         if result and now < place.course.due:
             call.y, call.source = self._read(result, deadline), result
             if call.y is not None and not self._store.owns(result):
@@ -239,7 +241,7 @@ class Calls:
             rest = bend + np.float32(self._lives.step) * jump
             (last_bend, product), _ = _vectors.gram([bend - third, rest])
             carried = product, last_bend + _STRAIGHT**2 * gram[0][0]
-        call.spent += time.monotonic() - began
+        call.spent += unhindered() - began
         return [
             norm * norm,
             gram[0][0] if len(orders) > 1 else math.inf,
@@ -288,30 +290,30 @@ class Calls:
         if not call.lead:
             return call.x
         assert call.before is not None
-        began, aimed = time.monotonic(), np.empty(call.x.shape, call.x.dtype)
+        began, aimed = unhindered(), np.empty(call.x.shape, call.x.dtype)
         _vectors.aim(as_floats(aimed), as_floats(call.x), call.before, call.lead)
         call.before = None
-        call.spent += time.monotonic() - began
+        call.spent += unhindered() - began
         return aimed
 
     def _keep_input(self, call: _Call, now: int, scale: float) -> None:
         """Store the input, if the next call is a miss that may aim ahead."""
         place = call.place
-        began, course, x = time.monotonic(), place.course, call.x
+        began, course, x = unhindered(), place.course, call.x
         if place.before:
             self._store.supersede(place.before)
             place.before = None
         if course.due == now + 1 and self._lives.load(course, now, call.seen, scale, 2) < _FAR:
             described = Metadata(x.dtype.str, x.shape)
             place.before = self._entries.put(place.scope, place.path[0], x, described)
-        call.spent += time.monotonic() - began
+        call.spent += unhindered() - began
 
     def _keep(self, call: _Call, y: np.ndarray, seconds: float) -> list[float]:
         """Store a result, and compare it with the last. Returns what is to be summed."""
         call.y, place = y, call.place
         if not call.is_followed:
             return [seconds, call.x.nbytes]
-        began, peak, old = time.monotonic(), math.inf, call.replaced
+        began, peak, old = unhindered(), math.inf, call.replaced
         result_key, size = self._context.sketch.of(y)
         key = place.path[0] + np.float32(call.lead) * place.path[1] if call.lead else place.path[0]
         moved = change = 0.0
@@ -329,7 +331,7 @@ class Calls:
         place.result_key = result_key if size < math.inf else None
         if size < math.inf and not self._reaction.is_early:
             place.result = self._entries.put(place.scope, key, y, Metadata(y.dtype.str, y.shape))
-        call.spent += time.monotonic() - began
+        call.spent += unhindered() - began
         return [seconds, call.x.nbytes, moved, change, _as_term(peak / self._lives.detail)]
 
     def _last_result(self, entry: Entry) -> np.ndarray | None:
@@ -352,10 +354,9 @@ class Calls:
             rows, spent = self._summed_over_nodes(rows, spent)
         for call, row in zip(missed, rows, strict=True):
             self._learn(call, row)
-        began, places = time.monotonic(), [call.place for call in calls]
+        leaving, places = 0.0, [call.place for call in calls]
         if self._handover.is_active(now):
-            self._handover.leave(places, now, self._usage.recompute)
-        leaving = 0.0 if self._total else (time.monotonic() - began) / len(calls)
+            leaving = self._handover.leave(places, now, self._usage.recompute) / len(calls)
         hits, counts = [[call.source] for call in calls if call.source], self._entries.counts
         with self._lock:
             for call, place, seconds in zip(calls, places, spent, strict=True):

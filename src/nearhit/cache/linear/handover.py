@@ -13,13 +13,19 @@ import msgspec
 import numpy as np
 
 from nearhit.cache.linear.places import Place
+from nearhit.cache.local.clock import unhindered
 from nearhit.cache.local.entry import Entry
 from nearhit.cache.operator_entries import OperatorEntries, deadline_for
 from nearhit.cache.remote.notes import Change
 from nearhit.cache.turns.lives import LONGEST, Course
 
 _REMEMBERED = 16  # calls after a move, in which notes are left
-_LARGEST_BATCH = 64  # notes that are sent under one deadline
+_PATIENCE = 3  # calls that may ask in vain. The first does, since it comes before any note
+_REST = 32  # at multiples of so many calls, all clients try again together
+NOTES_AT_ONCE = 16
+"""That are asked for under one deadline, which must leave time to fetch. Each has about 14 KB."""
+_LARGEST_BATCH = 32  # notes that are sent under one deadline
+_BOTH_ENDS = 2  # a shard works about as long on a note as its client does
 
 
 class _Note(msgspec.Struct, array_like=True):
@@ -36,23 +42,28 @@ _decode = msgspec.msgpack.Decoder(_Note).decode
 
 
 class Handover:
-    """One operator's notes. They are left only while chunks move."""
+    """One operator's notes. They are left only while chunks move, and others' notes arrive."""
 
     def __init__(self, entries: OperatorEntries, release: Callable[[Place], None]) -> None:
         self._release = release
         self._entries, self._store = entries, entries.context.store
         self._moved_at = -math.inf
+        self._in_vain: set[int] = set()  # calls that have asked since a note last came
+        self._resume = 0
 
     def notice_move(self, now: int) -> None:
         if self._store.in_cluster:
             self._moved_at = now
 
     def is_active(self, now: int) -> bool:
-        return now - self._moved_at <= _REMEMBERED
+        return self._resume <= now <= self._moved_at + _REMEMBERED
 
-    def take(self, places: list[Place], now: int, worth: float) -> None:
-        """Carry on from the last owners of these. A hit would save `worth` seconds."""
-        deadline = deadline_for(time.monotonic())
+    def take(self, places: list[Place], now: int, worth: float) -> float:
+        """Carry on from the last owners of these, and return the seconds that this has cost.
+
+        A hit would save `worth` seconds.
+        """
+        began, deadline = unhindered(), deadline_for(time.monotonic())
         notes = self._store.notes([place.scope for place in places], deadline, worth * len(places))
         for place, found in zip(places, notes, strict=True):
             note = self._checked(found, place, now) if found else None
@@ -65,9 +76,14 @@ class Handover:
                 place.result, place.before = note.result, note.before
                 place.seconds = note.seconds
                 place.jump = np.frombuffer(note.jump, np.float32) if note.jump else None
+        self._in_vain = set() if any(notes) else self._in_vain | {now}
+        if len(self._in_vain) >= _PATIENCE and self._entries.context.cost_rule:
+            self._in_vain, self._resume = set(), (now // _REST + 1) * _REST
+        return _BOTH_ENDS * (unhindered() - began)
 
-    def leave(self, places: list[Place], now: int, worth: float) -> None:
+    def leave(self, places: list[Place], now: int, worth: float) -> float:
         """Replace the notes of these. One that was not followed in call `now` gets none."""
+        began = unhindered()
         for start in range(0, len(places), _LARGEST_BATCH):
             batch = places[start : start + _LARGEST_BATCH]
             changes: list[Change] = [(each.scope, _text(each, now), each.note) for each in batch]
@@ -76,6 +92,7 @@ class Handover:
             )
             for place, note in zip(batch, ids, strict=True):
                 place.note = note
+        return _BOTH_ENDS * (unhindered() - began)
 
     def _checked(self, found: Entry, place: Place, now: int) -> _Note | None:
         """The note, if it is of the last call and makes sense."""

@@ -1,6 +1,5 @@
 """A user's linear function, whose results are reused by plan."""
 
-import time
 from collections.abc import Callable, Hashable, Iterable, Iterator
 from typing import Any
 
@@ -8,6 +7,7 @@ import numpy as np
 
 from nearhit.cache import values
 from nearhit.cache.linear.calls import Calls
+from nearhit.cache.local.clock import unhindered
 from nearhit.cache.untraced import untraced
 from nearhit.errors import NearhitError
 
@@ -60,9 +60,9 @@ class Linear:
         self, locations: list[Any], inputs: Iterable[np.ndarray]
     ) -> Iterator[tuple[np.ndarray, float]]:
         for location, x in zip(locations, inputs, strict=True):
-            began = time.monotonic()
+            began = unhindered()
             returned = [self._function(x) if location is None else self._function(x, location)]
-            seconds = time.monotonic() - began
+            seconds = unhindered() - began
             self._check_result(x, returned[0])
             yield values.read_only(values.private(returned)), seconds
 

@@ -128,6 +128,9 @@ class Places:
     def count_bypassed(self, seconds: float) -> None:
         self._budget.record(seconds)
 
+    def count_chore(self, seconds: float) -> None:
+        self._budget.record(spent=seconds)
+
     def count(
         self, place: Place, now: int, spent: float, is_hit: bool, has_hope: bool | None
     ) -> None:

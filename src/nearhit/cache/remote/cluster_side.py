@@ -13,6 +13,7 @@ from collections.abc import Callable, Sequence
 
 import msgspec
 
+from nearhit.cache.local.clock import waited_for_a_core
 from nearhit.cache.local.entry import DEADLINE, Entry, StoreUsage
 from nearhit.cache.local.index import MAX_LIMIT, within
 from nearhit.cache.local.own_entries import OwnEntries
@@ -41,6 +42,7 @@ _MEASURING_SHARE = 0.0025  # of the compute time of the lookups that came here
 _SHARED_GAIN = 0.5  # of what other clients' entries have saved, that may go on publishing
 _UNTIMED = 1.0  # seconds that a result counts for in the budgets, if nobody has timed it
 _IDLE_TICK = 1.0  # also between the reports of a client that has stored nothing new
+_CROWDED = 0.02  # seconds without a core in one tick, after which the next is an idle one
 _FIRST_QUOTA = 1.0  # seconds for which a new client waits for its share of the node's memory
 _RETRY = 0.02
 _TRIAL = 3  # times what an iteration's local misses take, for which a trial of prompt news lasts
@@ -327,10 +329,11 @@ class Remote:
         """Follow the membership, and this client's share of its node's memory."""
         distant = [peer for peer in self.placement.peers.values() if peer.round_trip.like]
         _time_round_trips(random.sample(distant, min(len(distant), 1)))
-        troubled, reported = False, time.monotonic()
+        troubled, reported, waited = False, time.monotonic(), waited_for_a_core()
         while True:
+            before, waited = waited, waited_for_a_core()
             busy = troubled or self._active or not self.tenancy.up_to_date
-            self._active = False
+            busy, self._active = busy and waited - before < _CROWDED, False
             if not busy:
                 self._stirred.wait(until_beat(_IDLE_TICK, self._job) - _TICK)
             self._stirred.clear()

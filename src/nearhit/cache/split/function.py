@@ -1,12 +1,12 @@
 """The simple use of a split operator: wrap a function of one whole location."""
 
-import time
 from collections.abc import Callable, Iterable, Iterator
 from typing import Any
 
 import numpy as np
 
 from nearhit.cache.linear.calls import Calls
+from nearhit.cache.local.clock import unhindered
 from nearhit.cache.policy.counts import Counts
 from nearhit.cache.split.group import ExchangingGroup
 from nearhit.cache.split.operator import SplitOperator
@@ -92,9 +92,9 @@ class SplitFunction:
         """Each result, with its share of the seconds."""
         for location, x in zip(locations, inputs, strict=True):
             self._out[location] = x
-        began = time.monotonic()
+        began = unhindered()
         self._group.exchange(locations, self._out, self._compute, self._out)
-        seconds = (time.monotonic() - began) / len(locations)
+        seconds = (unhindered() - began) / len(locations)
         return ((self._out[location], seconds) for location in locations)
 
     def _compute(self, location: int, values: np.ndarray, out: np.ndarray) -> None:
