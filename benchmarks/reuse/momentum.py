@@ -44,6 +44,7 @@ class Setting(NamedTuple):
     shape: tuple[int, int, int] = (8, 24, 24)
     iterations: int = 80
     seed: int = 0
+    momentum: float = 0.9  # of the heavy ball
 
     @classmethod
     def drawn(cls, seed: int) -> "Setting":
@@ -85,7 +86,7 @@ class Solve:
         dual, weight, age = np.zeros((3, *x.shape)), setting.weight * setting.gain, 0
         for _ in range(setting.iterations):
             new = ahead - normal(ahead) + self._data
-            new += (setting.solver == "heavy ball") * 0.9 * (x - last)
+            new += (setting.solver == "heavy ball") * setting.momentum * (x - last)
             floor = 0 if setting.has_floor else -np.inf
             if setting.prior == "inexact TV":
                 for _ in range(setting.inner):
@@ -158,9 +159,12 @@ def main() -> None:
     parser.add_argument("--seed", type=int, default=0, help="of the first solve")
     parser.add_argument("--hide", action="store_true")
     parser.add_argument("--noise", type=float, default=0.0)
+    parser.add_argument("--heavy-ball", type=float, help="only that solver, with this momentum")
     options = parser.parse_args()
     logging.getLogger("nearhit").setLevel(logging.ERROR)
     settings = [Setting.drawn(options.seed + i) for i in range(options.solves)]
+    if momentum := options.heavy_ball:
+        settings = [each._replace(solver="heavy ball", momentum=momentum) for each in settings]
     work, failures = partial(measure, hides=options.hide, noise=options.noise), 0
     groups: dict[str, list[Outcome]] = {}
     for setting, outcome in zip(settings, on_each_core(work, settings), strict=True):

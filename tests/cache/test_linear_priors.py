@@ -104,6 +104,14 @@ def test_a_solver_that_restarts_or_rings_after_hits_ends_in_an_error(seed):
     assert outcome.hits and outcome.refused, outcome
 
 
+@pytest.mark.parametrize("seed", [50011, 50651, 51355])
+def test_a_heavy_ball_that_swings_against_a_bound_ends_on_course_or_in_an_error(seed):
+    """Its path is smooth, but chaotic. Each was 1.1 to 1.2 times a limit off, without an error."""
+    setting = sweep.Setting.drawn(seed)._replace(solver="heavy ball", prior="none", momentum=0.99)
+    outcome = sweep.measure(setting._replace(detail=2.6) if seed == 50651 else setting)
+    assert outcome.refused or outcome.on_course, outcome
+
+
 @pytest.mark.parametrize("cost_rule", [False, True])
 def test_a_fista_that_overruns_its_length_and_then_rings_ends_in_an_error(cost_rule, monkeypatch):
     """Also where the cache has long stepped aside. Each look at the clock takes 1 ms."""

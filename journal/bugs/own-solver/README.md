@@ -22,6 +22,7 @@
 | [a-guarded-fista-ended-off-course-in-silence](a-guarded-fista-ended-off-course-in-silence.md) | A FISTA that guards its objective, falsely declared plain, ended 11 to 14% off without the closing error. | 0.3.0 | fixed |
 | [a-halved-step-coasted-in-silence](a-halved-step-coasted-in-silence.md) | A falsely declared FISTA whose path ignores its results gets the closing error, and blends no longer make its objective seem to rise | 0.5.0 | fixed |
 | [a-hard-threshold-amplifies-a-fixed-steps-errors](a-hard-threshold-amplifies-a-fixed-steps-errors.md) | ISTA with a hard threshold ended up to 9% off; a blend's residual is now also capped at 3e-5 of the input | 0.5.0 | fixed |
+| [a-heavy-ball-swung-smoothly](a-heavy-ball-swung-smoothly.md) | A heavy ball with a momentum of 0.97 or more swung against a bound without ringing, and amplified its hits' errors | 0.6.0 | fixed |
 | [a-hit-can-be-late-before-the-first-look](a-hit-can-be-late-before-the-first-look.md) | Hits came after 5 ms by the caller's clock, because of time before the lookup's first look at the clock and after its last | 0.3.0 | fixed |
 | [a-hit-did-not-resize-a-tensor](a-hit-did-not-resize-a-tensor.md) | A hit broadcast its result into an `out=` that PyTorch would have resized. | 0.5.0 | fixed |
 | [a-hit-returned-another-inputs-result](a-hit-returned-another-inputs-result.md) | The home-made checksums collided on sparse data, so a hit could return another input's result | 0.5.0 | fixed |

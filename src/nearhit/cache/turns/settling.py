@@ -6,7 +6,8 @@ that grows takes any error along, up to about its own size. A path that ends smo
 ringing too small to matter, has not amplified anything that matters.
 
 So lives begin only on a smooth path near the solve's end, and stop for good if it rings. That can't
-be foreseen for certain, so a solve that has had lives must also end settled.
+be foreseen for certain, so a solve that has had lives must also end settled. Nor may it have
+*swung*: a path can be smooth and yet go to and fro for ever, which a bound makes chaotic.
 `journal/decisions/own-solver/lives-under-momentum.md` has the measurements.
 """
 
@@ -27,6 +28,7 @@ _BEARABLE = 2e-2  # the same within the horizon
 _BEARABLE_IF_GROWN = 5e-3
 _ROUNDING = 1e-6
 _GROWN = 6.0  # times their least size
+_SWINGING = 1.3  # times the inputs' norm: a longer path is no approach to an answer
 
 
 class Settling:
@@ -38,6 +40,7 @@ class Settling:
         self._of_step: deque[float] = deque([math.inf], _WINDOW)
         self._of_norm: deque[float] = deque([0.0], _WINDOW)
         self._seen, self._least = 0, math.inf
+        self._travelled = self._largest = 0.0  # since the first life
         self._is_open = self._has_rung = self._has_restarted = False
 
     def add(self, norm: float, step: float, bend: float) -> None:
@@ -53,6 +56,9 @@ class Settling:
         self._of_step.append(math.sqrt(bend / step) if step else 0.0)
         self._of_norm.append(math.sqrt(bend / norm))
         self._seen += 1
+        if has_held:
+            self._travelled += math.sqrt(step)
+            self._largest = max(self._largest, math.sqrt(norm))
         if self._is_open:
             is_restart = self._of_step[-1] > _RESTART and self._of_step[-3] < _RINGING
             is_restart &= self._of_norm[-1] > _ROUNDING
@@ -90,6 +96,12 @@ class Settling:
             raise NearhitError(
                 f"the solver of the operator {name!r} stopped short, as in a restart or a line "
                 "search. Reused results may have caused that: solve again with `tolerance=0`"
+            )
+        if self._travelled > _SWINGING * self._largest:
+            raise NearhitError(
+                f"the solver of the operator {name!r} kept swinging to and fro after it had reused "
+                "results, and may have amplified their errors: solve again with less momentum, or "
+                "with `tolerance=0`"
             )
         size, is_late = max(self._of_norm), now > (self._end or 0) + _WINDOW
         most = _BEARABLE_IF_GROWN if size > _GROWN * self._least else _BEARABLE
