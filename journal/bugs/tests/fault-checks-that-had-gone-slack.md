@@ -1,5 +1,5 @@
 ---
-summary: Five checks of the fault tests had been weakened by changes that they had to follow, and are strict again
+summary: Seven checks of the fault tests had been weakened by changes that they had to follow, and are strict again
 status: fixed
 release: 0.4.0
 ---
@@ -21,3 +21,12 @@ Its arrays were too small to be recycled, and nothing damaged scratch files unde
 
 **What fails.** Seed 349 of the long campaign, whose set-up five more seeds share, flips bits in a total that is on disk, and allows no rollback.
 Since [the total is read once](../../decisions/offloading/band-pipeline.md), that damage is a recovery. The seeds are unchanged, and an `xfail` test stands for them.
+
+## Two more, in 0.6.0
+
+Again a model that had written none of the changes found them.
+
+| Check | What it had stopped seeing | Now |
+|---|---|---|
+| No new epoch after a harmless fault | To excuse a preview's first epoch, it ignored every epoch of a job that began during the fault | Only that job's first |
+| An offloaded solve took the path of bands | It noted that path whether there were several bands or one | Only with several, and a short test asserts it |

@@ -22,6 +22,7 @@ The command waits for the team's answer and stores that, so that a crash leaves 
 At first the command gave up after 10 s without a beat, or as soon as the posted progress said that the job was in its set-up, and announced the length that it had asked for.
 But while etcd is away a job goes on without posting, so an independent test, run by a model, was told too small a count. Now only the team's answer counts, or several new posts of a set-up.
 After 60 s of silence the command fails, and says that the request is stored.
+That fix first took a large team, whose record lists no members, for one that had drained, and so guessed again. Seed 492 of the fault campaign showed it.
 
 ## Closing the errors
 

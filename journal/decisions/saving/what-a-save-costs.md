@@ -67,5 +67,6 @@ Neither was kept.
 
 ## A save in every iteration
 
-A model's stress test of 0.5.0 found 2.5 times the job's time, in memory and offloaded. On three Xeon cores it was then 1.6 and 2.3 times in memory, at two sizes, and 3.2 times offloaded. On Zen 5 cores, whose iterations are faster, it is 2.6 times in memory and 1.8 offloaded, in [single runs](../../../docs/performance/cluster.md#what-saves-and-failures-cost).
+A model's stress test of 0.5.0 found 2.5 times the job's time, in memory and offloaded. On three Xeon cores it was then 1.6 and 2.3 times in memory, at two sizes, and 3.2 times offloaded. On Zen 5 cores, whose iterations are faster, it was 2.6 times in memory and 1.8 offloaded, for 24 iterations at 512²×128 on two nodes (31 s against 12, and 84 against 46).
+Now that such a job [has no hits and rounds finely](../reuse/clearing-debts-before-a-save.md), 80 iterations of a smaller one take 3.0 and 1.5 times, in [single runs](../../../docs/performance/cluster.md#what-saves-and-failures-cost).
 A save itself is no cheaper than it was, and the default job beside it has fewer. An offloaded one moves 64 bytes a voxel, more than an iteration: it reads the state, writes its own copy, reads that to send it, takes a partner's, and verifies the data term.
