@@ -11,6 +11,7 @@ from nearhit.jobs.records import STUCK, Progress
 from nearhit.recon.job.run_report import RunReport
 
 _LOG_SECONDS = 10.0
+_MOST_RECOVERIES = 5  # in a summary. The report has them all
 
 
 def _figures(progress: Progress) -> str:
@@ -141,6 +142,9 @@ def summary(report: RunReport, noticed: Container[str] = ()) -> str:
     if report.repaired_pixels:
         parts.append(f"{report.repaired_pixels} bad pixels repaired")
     lines = [f"wrote {path}" for path in report.volumes]
-    lines += [", ".join(parts), ", ".join(_fit(report))]
+    lines.append(", ".join(parts))
+    recent = [each for each in report.recoveries if each.set_aside is None][-_MOST_RECOVERIES:]
+    lines += [f"  at iteration {each.iteration}, {each.reason}" for each in recent]
+    lines.append(", ".join(_fit(report)))
     lines += [f"note: {each.reason}" for each in report.recoveries if each.set_aside is not None]
     return "\n".join([*lines, *(f"note: {n}" for n in report.notices if n not in noticed)])
