@@ -32,6 +32,9 @@ def hits(cluster, monkeypatch, request):
         monkeypatch.setattr(f"nearhit.cache.{module}.DEADLINE", 10.0)
     monkeypatch.setattr("nearhit.cache.remote.transport.peers.Peer.answers_within", lambda *_: True)
     monkeypatch.setattr("nearhit.cache.remote.fetch.FetchTimes.within", lambda *_: True)
+    monkeypatch.setattr("nearhit.cache.remote.cluster_side._fetch_work", lambda _: 0.0)
+    for module in ("notes", "cluster_side"):
+        monkeypatch.setattr(f"nearhit.cache.remote.{module}.PATIENCE", 10.0)
 
     def run(chance, differs=lambda client: {}, name=lambda client: None):
         options = {"job": request.node.name, "geometry": chance, "tolerance": 0.1}
@@ -72,12 +75,13 @@ def test_a_new_owner_gets_the_hits_that_the_last_would_have(hits, monkeypatch, s
     assert own + remote > 0.9 * staying > 0.45 * CHUNKS * ITERATIONS
 
 
-def test_many_chunks_arrive_in_batches(hits, monkeypatch):
-    whole, latest, sizes = hits(1), Notes.latest, set()
-    monkeypatch.setattr("nearhit.cache.linear.calls.NOTES_AT_ONCE", 2)
-    monkeypatch.setattr(Notes, "latest", lambda *a: sizes.add(len(a[1])) or latest(*a))
-    assert sum(hits(1, lambda client: {"job": "in batches"})) > 0.9 * sum(whole) > 0
-    assert max(sizes) == 2
+def test_results_come_over_a_link_too_slow_for_any_lookup_to_wait_for(hits, monkeypatch):
+    monkeypatch.setenv(SOCKETS_ONLY_VARIABLE, "1")
+    monkeypatch.setattr(
+        "nearhit.cache.remote.transport.peers.Peer.answers_within", lambda *_: False
+    )
+    own, remote = hits(1)
+    assert own + remote > 0.4 * CHUNKS * ITERATIONS and remote > own
 
 
 @pytest.mark.parametrize("what", ["job", "geometry", "name"])
@@ -116,6 +120,7 @@ def test_notes_rest_while_none_arrives(hits, monkeypatch):
 
 def test_a_paused_index_costs_only_hits(hits, cluster, monkeypatch):
     monkeypatch.setattr("nearhit.cache.operator_entries.DEADLINE", 0.05)
+    monkeypatch.setattr("nearhit.cache.remote.notes.PATIENCE", 0.05)
     with ExitStack() as stack:
         for member in cluster.members():
             stack.enter_context(paused(member.pids.cache))

@@ -13,6 +13,7 @@ import functools, os, runpy, sys
 import nearhit, nearhit.cache.operator_entries, nearhit.cache.remote.cluster_side
 nearhit.connect = functools.partial(nearhit.connect, cost_rule=False)
 nearhit.cache.operator_entries.DEADLINE = nearhit.cache.remote.cluster_side.DEADLINE = 60.0
+nearhit.cache.remote.notes.PATIENCE = 60.0
 del sys.argv[0]
 sys.path.insert(0, os.path.dirname(sys.argv[0]))
 runpy.run_path(sys.argv[0], run_name="__main__")

@@ -21,7 +21,6 @@ from nearhit.cache.local.repeatable import Repeatable
 from nearhit.cache.reader import Reader
 from nearhit.cache.remote.cluster_side import Remote
 from nearhit.cache.remote.membership import Membership
-from nearhit.cache.remote.notes import Change
 from nearhit.cache.remote.search import Lookups
 from nearhit.cluster.handle import Cluster
 from nearhit.errors import NearhitError
@@ -179,14 +178,10 @@ class EntryStore:
         """Whether another client's entry can be read in time, and faster than it is computed."""
         return bool(self._remote and self._remote.affordable(entry, deadline, usage.recompute))
 
-    def notes(self, scopes: list[bytes], deadline: float, worth: float) -> list[Entry | None]:
-        """The latest note under each scope, if asking takes far less than `worth` seconds."""
-        return self._remote.notes(scopes, deadline, worth) if self._remote else [None] * len(scopes)
-
-    def leave_notes(self, changes: list[Change], deadline: float, worth: float) -> list[int | None]:
-        """Returns the ids by which later notes can replace them."""
-        remote = self._remote
-        return remote.leave_notes(changes, deadline, worth) if remote else [None] * len(changes)
+    @property
+    def remote(self) -> Remote | None:
+        """The way to other clients, in a cluster."""
+        return self._remote
 
     def pin(self, entry: Entry) -> np.ndarray | None:
         """The payload where it lies, if it is this client's. `read` to there only verifies it."""

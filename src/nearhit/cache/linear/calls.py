@@ -13,7 +13,7 @@ import numpy as np
 from nearhit.cache.identity import modes_identity, name_of
 from nearhit.cache.keys.key import RESOLUTION, as_floats, is_in_range
 from nearhit.cache.keys.path import differences
-from nearhit.cache.linear.handover import NOTES_AT_ONCE, Handover
+from nearhit.cache.linear.handover import Handover
 from nearhit.cache.linear.places import Place, Places
 from nearhit.cache.local.clock import unhindered
 from nearhit.cache.local.entry import Entry
@@ -56,6 +56,7 @@ class _Call:
     lead: float = 0.0
     elapsed: float = 0.0  # calls from the last result's input to this one's
     seen: Seen = _UNSEEN
+    scale: float = 0.0  # the typical norm of the inputs that it was looked up with
     waited: float = 0.0  # seconds of its deadline, for its note
     spent: float = 0.0
 
@@ -92,19 +93,36 @@ class Calls:
         with self._lock:
             calls, arrived = self._admit(xs, locations)
         now, followed = self._now, [call for call in calls if call.is_followed]
-        scale = self._look_up(followed, arrived, now) if followed else 0.0
+        waits = set(map(id, arrived))
+        first = [call for call in calls if id(call) not in waits] if arrived else calls
+        if arrived:  # their notes and results travel while the others are computed
+            places = [call.place for call in arrived]
+            arrivals = self._handover.ask(places, now, self._usage.recompute)
+        self._answer(first, now, compute)
+        if arrived:
+            began, spent = time.monotonic(), self._handover.take(places, arrivals, now)
+            waited = time.monotonic() - began
+            for call in arrived:
+                call.waited, call.spent = waited, spent / len(arrived)
+            self._answer(arrived, now, compute)
+        if followed:
+            self._conclude(followed, now)
+        return [call.y for call in calls if call.y is not None]
+
+    def _answer(self, calls: list[_Call], now: int, compute: Compute) -> None:
+        """Give each call its result, and learn from the misses."""
+        followed = [call for call in calls if call.is_followed]
+        scale = self._look_up(followed, now) if followed else 0.0
         if len(followed) < len(calls):
             self._watch([call for call in calls if not call.is_followed], now)
         missed = [call for call in calls if call.y is None]
         inputs = (self._input(call, now, scale) for call in missed)
         results = compute([call.location for call in missed], inputs) if missed else ()
         rows = [self._keep(call, *result) for call, result in zip(missed, results, strict=True)]
-        if self._total or followed:
-            self._conclude(followed, missed, rows, now, scale)
-        else:
-            for call, row in zip(missed, rows, strict=True):
-                self._learn(call, row)
-        return [call.y for call in calls if call.y is not None]
+        if self._total:
+            rows = self._summed_over_nodes(rows, followed)
+        for call, row in zip(missed, rows, strict=True):
+            self._learn(call, row)
 
     def next_iteration(self) -> None:
         with self._lock:
@@ -178,25 +196,19 @@ class Calls:
         if not self._total and any(place.called == now - 1 for place in known):
             self._handover.notice_move(now)
         if noted := [place for place in self._places.end_call(now) if place.note is not None]:
-            self._places.count_chore(self._handover.leave(noted, now, self._usage.recompute))
+            self._places.count_chore(self._handover.leave(noted, now))
         self._reaction.end_call()
         self._lives.settling.end_call(now, self._lives.has_held)
         self._now, self._has_calls = now + 1, False
 
-    def _look_up(self, calls: list[_Call], arrived: list[_Call], now: int) -> float:
+    def _look_up(self, calls: list[_Call], now: int) -> float:
         """Give the hits their results, and plan the misses. Returns the inputs' typical norm."""
         lives = self._lives
-        for start in range(0, len(arrived), NOTES_AT_ONCE):
-            batch, began = arrived[start : start + NOTES_AT_ONCE], time.monotonic()
-            spent = self._handover.take([call.place for call in batch], now, self._usage.recompute)
-            waited = time.monotonic() - began
-            for call in batch:
-                call.waited, call.spent = waited, spent / len(batch)
         rows = self._summed([self._look(call, now) for call in calls])
         scale = math.sqrt(sum([row[0] for row in rows]) / len(rows))
         scale = scale if is_in_range(scale) else math.nan
         for call, row in zip(calls, rows, strict=True):
-            place = call.place
+            place, call.scale = call.place, scale
             (norm, step, bend, distance), (speed, lacks_result) = map(math.sqrt, row[:4]), row[4:6]
             speed = lives.detail * speed ** (1 / _SHARPNESS)
             course, call.seen = place.course, (seen := Seen(norm, step, bend, distance, speed))
@@ -340,30 +352,18 @@ class Calls:
             return pinned
         return self._read(entry, deadline_for(time.monotonic()), counts=False)
 
-    def _conclude(
-        self,
-        calls: list[_Call],
-        missed: list[_Call],
-        rows: list[list[float]],
-        now: int,
-        scale: float,
-    ) -> None:
-        """Learn from the misses, pass the plans on, and count what the `calls` have cost."""
-        spent = [call.spent for call in calls]
-        if self._total:
-            rows, spent = self._summed_over_nodes(rows, spent)
-        for call, row in zip(missed, rows, strict=True):
-            self._learn(call, row)
-        leaving, places = 0.0, [call.place for call in calls]
+    def _conclude(self, calls: list[_Call], now: int) -> None:
+        """Pass the plans on, and count what the calls have cost."""
+        leaving = 0.0
         if self._handover.is_active(now):
-            leaving = self._handover.leave(places, now, self._usage.recompute) / len(calls)
+            leaving = self._handover.leave([call.place for call in calls], now) / len(calls)
         hits, counts = [[call.source] for call in calls if call.source], self._entries.counts
         with self._lock:
-            for call, place, seconds in zip(calls, places, spent, strict=True):
-                seen = call.seen
+            for call in calls:
+                place, seen, scale = call.place, call.seen, call.scale
                 is_hit = call.source is not None
                 has_hope = is_hit or self._has_hope(place, now, seen, scale)
-                self._places.count(place, now, seconds + leaving, is_hit, has_hope)
+                self._places.count(place, now, call.spent + leaving, is_hit, has_hope)
                 if not is_hit and place.course.life > 1:
                     place.hindrance = None
                 elif not is_hit:
@@ -405,19 +405,18 @@ class Calls:
     def _summed(self, rows: list[list[float]]) -> list[list[float]]:
         return self._total(np.array(rows, float)).tolist() if self._total else rows
 
-    def _summed_over_nodes(
-        self, rows: list[list[float]], spent: list[float]
-    ) -> tuple[list[list[float]], list[float]]:
-        """The rows of `_keep`, and the seconds spent. Seconds and sizes become means."""
+    def _summed_over_nodes(self, rows: list[list[float]], calls: list[_Call]) -> list[list[float]]:
+        """The rows of `_keep`. Seconds and sizes become means, and so do the calls' `spent`."""
         assert self._total
         table = np.zeros((len(rows), 5))
         for line, row in zip(table, rows, strict=True):
             line[: len(row)] = row
-        total = self._total(np.concatenate([table.ravel(), spent, [1.0]]))
+        total = self._total(np.concatenate([table.ravel(), [call.spent for call in calls], [1.0]]))
         table, nodes = total[: table.size].reshape(table.shape), total[-1]
         table[:, :2] /= nodes
-        summed = [line[: len(row)] for line, row in zip(table.tolist(), rows, strict=True)]
-        return summed, (total[table.size : -1] / nodes).tolist()
+        for call, spent in zip(calls, (total[table.size : -1] / nodes).tolist(), strict=True):
+            call.spent = spent
+        return [line[: len(row)] for line, row in zip(table.tolist(), rows, strict=True)]
 
 
 def _as_term(peak: float) -> float:

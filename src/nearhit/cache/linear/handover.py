@@ -3,9 +3,13 @@
 After each call, the owner leaves a note in the index. The next owner asks for the notes of all its
 new chunks at once, and decides as the last would have. A note is only advice: its entries are
 checked like any others, its keys must lead on to the new input, and without it the call misses.
+
+A note and then its result take two round trips, which a lookup seldom has time for. So a thread
+brings both while the chunks that have stayed are computed. Nobody waits for it beyond a deadline.
 """
 
 import math
+import threading
 import time
 from collections.abc import Callable
 
@@ -16,16 +20,14 @@ from nearhit.cache.linear.places import Place
 from nearhit.cache.local.clock import unhindered
 from nearhit.cache.local.entry import Entry
 from nearhit.cache.operator_entries import OperatorEntries, deadline_for
+from nearhit.cache.remote.background import in_background
 from nearhit.cache.remote.notes import Change
 from nearhit.cache.turns.lives import LONGEST, Course
 
 _REMEMBERED = 16  # calls after a move, in which notes are left
 _PATIENCE = 3  # calls that may ask in vain. The first does, since it comes before any note
 _REST = 32  # at multiples of so many calls, all clients try again together
-NOTES_AT_ONCE = 16
-"""That are asked for under one deadline, which must leave time to fetch. Each has about 14 KB."""
-_LARGEST_BATCH = 32  # notes that are sent under one deadline
-_BOTH_ENDS = 2  # a shard works about as long on a note as its client does
+_WAITING = 0.67  # of a lookup's time; the rest is for its key and checksum
 
 
 class _Note(msgspec.Struct, array_like=True):
@@ -41,6 +43,42 @@ class _Note(msgspec.Struct, array_like=True):
 _decode = msgspec.msgpack.Decoder(_Note).decode
 
 
+class _Errand:
+    """Runs one task at a time in the background."""
+
+    def __init__(self) -> None:
+        self._idle = threading.Event()
+        self._idle.set()
+        self._worked = 0.0
+
+    @property
+    def is_idle(self) -> bool:
+        return self._idle.is_set()
+
+    def start(self, task: Callable[[], None]) -> None:
+        def run() -> None:
+            try:
+                task()
+            finally:
+                self._worked += time.thread_time()
+                self._idle.set()
+
+        self._idle.clear()
+        if not in_background(run):
+            self._idle.set()
+
+    def join(self) -> float:
+        """Wait for as long as a lookup may. Returns the seconds that its tasks have cost."""
+        began, now = unhindered(), time.monotonic()
+        self._idle.wait(_WAITING * (deadline_for(now) - now))
+        worked, self._worked = self._worked, 0.0
+        return max(unhindered() - began, worked) + worked  # the other end works as long
+
+
+Arrivals = list[tuple[int, _Note] | None]
+"""For each place that was asked about, the id of its note and that note, once they have come."""
+
+
 class Handover:
     """One operator's notes. They are left only while chunks move, and others' notes arrive."""
 
@@ -50,6 +88,7 @@ class Handover:
         self._moved_at = -math.inf
         self._in_vain: set[int] = set()  # calls that have asked since a note last came
         self._resume = 0
+        self._asking, self._leaving = _Errand(), _Errand()
 
     def notice_move(self, now: int) -> None:
         if self._store.in_cluster:
@@ -58,43 +97,56 @@ class Handover:
     def is_active(self, now: int) -> bool:
         return self._resume <= now <= self._moved_at + _REMEMBERED
 
-    def take(self, places: list[Place], now: int, worth: float) -> float:
-        """Carry on from the last owners of these, and return the seconds that this has cost.
+    def ask(self, places: list[Place], now: int, worth: float) -> Arrivals:
+        """Send for the notes of these, and their results. A hit would save `worth` seconds."""
+        arrivals: Arrivals = [None] * len(places)
+        scopes, remote = [place.scope for place in places], self._store.remote
 
-        A hit would save `worth` seconds.
-        """
-        began, deadline = unhindered(), deadline_for(time.monotonic())
-        notes = self._store.notes([place.scope for place in places], deadline, worth * len(places))
-        for place, found in zip(places, notes, strict=True):
-            note = self._checked(found, place, now) if found else None
+        def bring() -> None:
+            assert remote
+            entries: list[Entry] = []
+            for i, found in enumerate(remote.notes.latest(scopes)):
+                if found and (note := self._checked(found, scopes[i], now)):
+                    arrivals[i] = found.id, note
+                    entries += filter(None, (note.result, note.before))
+            remote.fetch_whole(entries, worth)
+
+        if self._asking.is_idle:
+            self._asking.start(bring)
+        return arrivals
+
+    def take(self, places: list[Place], arrivals: Arrivals, now: int) -> float:
+        """Carry on from the last owners of these, and return the seconds that this has cost."""
+        spent = self._asking.join()
+        for place, arrival in zip(places, arrivals[:], strict=True):
+            number, note = arrival or (None, None)
             if note and note.result and place.result and note.result.id == place.result.id:
                 note.result, place.result = place.result, None  # the chunk has come back to it
             self._release(place)
-            if found and note:
+            if note:
                 place.result_key, *place.path = (np.frombuffer(k, np.float32) for k in note.keys)
-                place.course, place.followed, place.note = note.course, note.call, found.id
+                place.course, place.followed, place.note = note.course, note.call, number
                 place.result, place.before = note.result, note.before
                 place.seconds = note.seconds
                 place.jump = np.frombuffer(note.jump, np.float32) if note.jump else None
-        self._in_vain = set() if any(notes) else self._in_vain | {now}
+        self._in_vain = set() if any(arrivals) else self._in_vain | {now}
         if len(self._in_vain) >= _PATIENCE and self._entries.context.cost_rule:
             self._in_vain, self._resume = set(), (now // _REST + 1) * _REST
-        return _BOTH_ENDS * (unhindered() - began)
+        return spent
 
-    def leave(self, places: list[Place], now: int, worth: float) -> float:
+    def leave(self, places: list[Place], now: int) -> float:
         """Replace the notes of these. One that was not followed in call `now` gets none."""
-        began = unhindered()
-        for start in range(0, len(places), _LARGEST_BATCH):
-            batch = places[start : start + _LARGEST_BATCH]
-            changes: list[Change] = [(each.scope, _text(each, now), each.note) for each in batch]
-            ids = self._store.leave_notes(
-                changes, deadline_for(time.monotonic()), worth * len(batch)
-            )
-            for place, note in zip(batch, ids, strict=True):
-                place.note = note
-        return _BOTH_ENDS * (unhindered() - began)
+        began, remote = unhindered(), self._store.remote
+        if not (remote and self._leaving.is_idle):
+            return 0.0
+        changes: list[Change] = [(each.scope, _text(each, now), each.note) for each in places]
+        ids, send = remote.notes.write(changes)
+        for place, note in zip(places, ids, strict=True):
+            place.note = note
+        self._leaving.start(send)
+        return unhindered() - began + self._leaving.join()
 
-    def _checked(self, found: Entry, place: Place, now: int) -> _Note | None:
+    def _checked(self, found: Entry, scope: bytes, now: int) -> _Note | None:
         """The note, if it is of the last call and makes sense."""
         try:
             note = _decode(found.metadata)
@@ -111,7 +163,7 @@ class Handover:
             and course.losses >= 0
             and course.due < now + LONGEST
             and 0 <= note.seconds < math.inf
-            and all(e.scope == place.scope and e.is_intact() for e in entries)
+            and all(e.scope == scope and e.is_intact() for e in entries)
             and all(map(self._entries.usage.accepts, entries))
         )
         for entry in entries:
@@ -122,9 +174,13 @@ class Handover:
 def _text(place: Place, now: int) -> bytes | None:
     if place.followed != now or place.result_key is None:
         return None
-    for entry in filter(None, (place.result, place.before)):
-        entry.seal = entry.description_sum()
+    result, before = (e and _described(e) for e in (place.result, place.before))
     keys = [key.tobytes() for key in (place.result_key, *place.path)]
     jump = None if place.jump is None else place.jump.tobytes()
-    note = _Note(now, place.course, keys, place.result, place.before, place.seconds, jump)
+    note = _Note(now, place.course, keys, result, before, place.seconds, jump)
     return msgspec.msgpack.encode(note)
+
+
+def _described(entry: Entry) -> Entry:
+    """As a note has it: sealed, and without the payload that may have been fetched for it."""
+    return msgspec.structs.replace(entry, seal=entry.description_sum(), payload=None)

@@ -10,13 +10,16 @@ import threading
 import time
 from collections import defaultdict
 from collections.abc import Callable, Sequence
+from typing import cast
 
 import msgspec
+import numpy as np
 
 from nearhit.cache.local.clock import waited_for_a_core
 from nearhit.cache.local.entry import DEADLINE, Entry, StoreUsage
 from nearhit.cache.local.index import MAX_LIMIT, within
 from nearhit.cache.local.own_entries import OwnEntries
+from nearhit.cache.local.payloads import GOOD
 from nearhit.cache.policy.budget import LossBudget
 from nearhit.cache.remote.background import can_afford, charged, in_background, until_beat
 from nearhit.cache.remote.boards import Boards
@@ -25,7 +28,7 @@ from nearhit.cache.remote.fetch import Fetcher
 from nearhit.cache.remote.membership import Membership
 from nearhit.cache.remote.mirrors import Mirrors
 from nearhit.cache.remote.news import News
-from nearhit.cache.remote.notes import Change, Notes
+from nearhit.cache.remote.notes import PATIENCE, Notes
 from nearhit.cache.remote.publisher import Publisher
 from nearhit.cache.remote.search import Lookups, Search, Wait
 from nearhit.cache.remote.shard_ring import ShardRing
@@ -90,7 +93,7 @@ class Remote:
         self.deferred = Deferred(
             own_entries.index, self.search, self.fetcher, self._aside, self._worth_fetching
         )
-        self._notes = Notes(job, self.placement, self.search, self._holder, own_entries.ids)
+        self.notes = Notes(job, self.placement, self.search, self._holder, own_entries.ids)
         self._measuring = LossBudget(share=_MEASURING_SHARE)
         self._active = True  # since the last tick
         self._closed = threading.Event()
@@ -193,15 +196,22 @@ class Remote:
         self.publisher.budget.record(saved=_SHARED_GAIN * count * (recompute or _UNTIMED))
         self._fetching_ahead.record(saved=(1 - _SHARED_GAIN) * count * recompute)
 
-    def notes(self, scopes: list[bytes], deadline: float, worth: float) -> list[Entry | None]:
-        self._measuring.record(worth)
-        self._active, left = True, deadline - (now := time.monotonic())
-        return self._notes.latest(scopes, now + _SEARCH_TIME * left, _wait_for(worth, left))
+    def fetch_whole(self, entries: list[Entry], worth: float) -> None:
+        """Give distant entries their payloads, if that takes less work than `worth` seconds each.
 
-    def leave_notes(self, changes: list[Change], deadline: float, worth: float) -> list[int | None]:
-        self._measuring.record(worth)
-        self._active = True
-        return self._notes.leave(changes, deadline, _wait_for(worth, DEADLINE))
+        It is patient. The payloads are unverified, and are checked as they are read.
+        """
+        wanted, room = [], self._aside()
+        for entry in entries:
+            pays = _fetch_work(entry) < worth and 0 < entry.size <= room
+            if pays and self._worth_fetching(entry) and not self.fetcher.is_direct(entry):
+                wanted.append(entry)
+                room -= entry.size
+        buffers = [np.empty(entry.size, np.uint8).data for entry in wanted]
+        outcomes = self.fetcher.fetch(wanted, buffers, time.monotonic() + PATIENCE, patient=True)
+        for entry, buffer, outcome in zip(wanted, buffers, outcomes, strict=True):
+            if outcome == GOOD:
+                entry.payload = cast(bytes, buffer)
 
     def flush(self, timeout: float) -> bool:
         deadline = time.monotonic() + timeout
