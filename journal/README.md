@@ -58,7 +58,7 @@ the `release` that first held the entry and, if something has taken its place, `
 | [Bugs of finding and checking the geometry](bugs/geometry/README.md) | 36 |
 | [Bugs of the solver and its memory](bugs/solver/README.md) | 40 |
 | [Bugs of upgrades](bugs/upgrades/README.md) | 20 |
-| [Bugs of the tests](bugs/tests/README.md) | 12 |
+| [Bugs of the tests](bugs/tests/README.md) | 13 |
 
 ## Open bugs
 

@@ -101,6 +101,7 @@ def test_a_small_scan_is_solved_exactly_unless_the_cache_is_on(monkeypatch, tall
     assert [bool(tally.lookups) for tally in tallies] == [False, False, True]
 
 
+@pytest.mark.timeout(900)  # three minutes of one core, and it waits for a disk
 def test_a_solve_is_exact_if_only_the_cache_would_push_it_onto_the_disk(
     monkeypatch, tallies, tmp_path
 ):

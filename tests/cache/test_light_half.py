@@ -66,7 +66,7 @@ def drift(way, iterations, strength, rng, prox=soft, edge=0, ratio=100):
 @pytest.mark.parametrize(
     ("way", "iterations", "strength", "seeds"),
     [
-        ("wrap", 300, 2e-4, range(12)),
+        *(("wrap", 300, 2e-4, range(first, first + 4)) for first in (0, 4, 8)),
         ("blend", 300, 2e-4, range(2, 5)),
         ("wrap", 120, 2e-3, range(8)),
         ("blend", 120, 2e-3, range(8)),

@@ -7,6 +7,7 @@
 | [fault-checks-that-had-gone-slack](fault-checks-that-had-gone-slack.md) | Seven checks of the fault tests had been weakened by changes that they had to follow, and are strict again | 0.4.0 | fixed |
 | [fault-tests-skip-the-gates](fault-tests-skip-the-gates.md) | The fault tests ran only unchecked lookups, and the cost rule's tests had been eased. | 0.3.0 | fixed |
 | [faults-struck-before-the-first-hit](faults-struck-before-the-first-hit.md) | Faults that damage a solve's entries wait for its first hit | 0.5.0 | fixed |
+| [jobs-that-outran-their-tests](jobs-that-outran-their-tests.md) | A small job could finish its work before a test's kill or command reached it | 0.6.0 | fixed |
 | [tests-had-been-weakened](tests-had-been-weakened.md) | Some tests had been weakened until the product passed them | 0.3.0 | fixed |
 | [tests-of-fista-had-no-hits](tests-of-fista-had-no-hits.md) | About 80 tests of FISTA passed without a near hit, since they did not announce a length | 0.5.0 | fixed |
 | [tests-that-raced-a-clock](tests-that-raced-a-clock.md) | Some tests passed only if they won a race | 0.3.0 | fixed |
