@@ -68,7 +68,8 @@ def stored(folder):
 
 
 def work(rank, folder, options, parent):
-    cores = np.array_split(sorted(os.sched_getaffinity(0)), options.nodes)[rank].tolist()
+    each = len(usable := sorted(os.sched_getaffinity(0))) // options.nodes  # all must be alike
+    cores = usable[rank * each : (rank + 1) * each]
     os.sched_setaffinity(0, cores)
     libc.keep_freed_arrays()
     address = f"127.0.0.{rank + 2}"  # calls come from 127.0.0.1, and so are encrypted
