@@ -157,9 +157,12 @@ def test_no_large_array_crosses_the_bus_of_one_card(stand_in):
 
 
 def test_the_cache_spares_the_bus_of_several_cards(stand_in):
+    def forget_the_first(engine):
+        if engine.iteration == 4:  # they are whole
+            stand_in.counts.clear()
+
     def moved(**changes):
-        stand_in.counts.clear()
-        solve(case=USUAL, nodes=2, iterations=10, **changes)
+        solve(case=USUAL, nodes=2, iterations=14, each=forget_the_first, **changes)
         return stand_in.counts["up"] + stand_in.counts["down"]
 
     assert moved() < 0.6 * moved(tolerance=None)
@@ -210,7 +213,7 @@ def swap_two_rows(rows):
 @pytest.mark.parametrize("harm", [flip_a_bit, flip_two_signs, swap_two_rows])
 def test_no_step_that_builds_on_a_damaged_entry_returns(nodes, entry, what, harm):
     def damage(engine):
-        if engine.iteration == 3 and engine.team.rank == 0:
+        if engine.iteration == 5 and engine.team.rank == 0:
             card, array = engine.backend.node.card, entry(engine.solves[0].passes.route)
             content = to_host(card, array)
             harm(content.reshape(-1).view(np.uint32).reshape(-1, 2 * engine.backend.geometry.n))

@@ -2,12 +2,14 @@
 
 import numpy as np
 import pytest
+from msgspec.structs import replace
 
 from benchmarks.reuse.one_node import one_node
 from benchmarks.reuse.trials import Case, Trial
 from benchmarks.reuse.worst_spots import worst_spots
 from nearhit.backends.cpu.misses import CodedMisses
 from nearhit.cache.local.codes import OWED, PIECE, WHOLE, kept_bytes
+from nearhit.engine.error_limits import steps_of_set_up
 from nearhit.scans.volumes.drift import CONTRAST_LIMIT
 from tests.engine.team import on_team
 from tests.recon.hooks import hit_early
@@ -86,3 +88,20 @@ def test_no_piece_beside_dense_beads_is_rounded_far_too_coarsely(route, monkeypa
         while engine.iteration < 40:
             engine.iterate()
     assert 0.5 < max(units) < 8
+
+
+def test_scaled_codes_leave_the_first_iterations_whole():
+    """In 16 bits they moved a feature beside a thin, dense pin by 68%."""
+    trial, rounded = Trial(Case("chip", 64)), []
+    with one_node(trial.problem(), trial.survey, trial.data_term, True, fast_links=True) as engine:
+        engine.run(lambda _: rounded.append(engine.figures().near_misses))
+    assert not rounded[3] and rounded[10]
+
+
+def test_a_denser_part_does_not_make_the_set_up_coarser():
+    """When it did, features beside a thin pin changed by up to 30%."""
+    trial = Trial(Case("tissue", 32))
+    shades = replace(trial.survey.shades, densest=11 * trial.survey.shades.faintest)
+    surveys = trial.survey, replace(trial.survey, shades=shades)
+    plain, with_a_pin = (steps_of_set_up(trial.problem(), each, 1.0) for each in surveys)
+    assert shades.densest > 1.5 * trial.survey.shades.densest and with_a_pin == plain > (0, 0)

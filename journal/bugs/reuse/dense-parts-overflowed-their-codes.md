@@ -27,4 +27,8 @@ The worst of some 300 aimed features on a plate of 256²×24 at 45°, with beads
 It also used 16 bits when it needed more, which on that scan was 20 times too coarse in iteration 4. A solve that was ended early kept that error: 10.6%. Such a step is now a refresh.
 On a chip that adds five refreshes, and takes the mean width from 13.9 bits to 15.2.
 
+**On fast links** the first iterations need over 16 bits, and no peak is known when they are planned. Beside one thin pin, at 45°, a feature changed by 19%, and by 68% after an early end. Sixteen bits in every iteration changed nothing.
+The inputs were at fault. Stepped codes of the same width were harmless, we think because they have a level for zero, while scaled ones give every small value of the pin's piece half a unit.
+Sending the first iteration whole left 23%, and the first three about 2%. So scaled codes now leave those whole, on a GPU too, and any later iteration whose peaks need it.
+
 **Test.** `tests/engine/test_debts.py`.

@@ -13,7 +13,7 @@
 | [fencing-the-output](fencing-the-output.md) | Each epoch writes a volume of its own | 0.2.0 | stands |
 | [reading-the-scan-once](reading-the-scan-once.md) | The command still screens the whole scan; a pass on the nodes was tried, and is not built | 0.4.0 | Replaced: By [screening-with-idle-nodes](screening-with-idle-nodes.md) |
 | [refilling-during-one-solve](refilling-during-one-solve.md) | A gap's two refills are made during one rough solve of 20 iterations, after a coarse solve of half the views | 0.4.0 | stands |
-| [rounding-the-set-up](rounding-the-set-up.md) | Between machines a cached job's spectra and backprojected planes travel in 19 bits a float, which moves the volume about as much as float32's own rounding | 0.6.0 | stands |
+| [rounding-the-set-up](rounding-the-set-up.md) | Between machines a cached job's spectra and backprojected planes travel in about 22 bits a float, which moves the volume about as much as float32's own rounding | 0.6.0 | stands |
 | [rounding-the-volume-for-the-link](rounding-the-volume-for-the-link.md) | A cached job's rows cross the command's link in 15 bits a voxel in place of 23, rounded to a few millionths of its high density | 0.6.0 | stands |
 | [screening-with-idle-nodes](screening-with-idle-nodes.md) | Workers that stand by measure a large scan for the command's screening, or are sent its frames meanwhile, and the command waits for none of them | 0.4.0 | stands |
 | [set-up-between-machines](set-up-between-machines.md) | Overlap the set-up's work with its sending | 0.1.0 | stands |

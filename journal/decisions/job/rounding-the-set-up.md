@@ -1,5 +1,5 @@
 ---
-summary: Between machines a cached job's spectra and backprojected planes travel in 19 bits a float, which moves the volume about as much as float32's own rounding
+summary: Between machines a cached job's spectra and backprojected planes travel in about 22 bits a float, which moves the volume about as much as float32's own rounding
 status: stands
 release: 0.6.0
 ---
@@ -33,6 +33,9 @@ A feature of 300 millionths may change by 30. Rounded alone, a step eight times 
 We had expected a fixed width to cost over a bit. It follows the spectrum's level from block to block, which makes up for that.
 
 An exact job keeps every bit. So do jobs on fast links, and those that keep their spectra for a refill or on disk.
+
+**Those steps were too coarse beside dense parts.** They followed the densest shade. An independent tester, a model, put thin pins in light plates at 30 to 45°, and features changed by up to 30% in 5 of 21 scans.
+No benchmark that fills the data term in its own process could show it. The steps now follow the faintest shade, which took one such scan from 17.6% to 4.2%. On a chip they are nine times finer than in the table, for three more bits a float.
 
 ## The kernels
 

@@ -62,7 +62,7 @@ _FEW_VIEWS, _ENOUGH_VIEWS = 0.3, 150  # for each column, and for any detector
 _MOST_HELD = 3.0
 """TV's weight times noise over peak, up to which the dual's 16 bits are fine enough for the solve
 not to follow their rounding."""
-_STEP_OF_SPECTRA = 2.0**-21  # of the densest shade
+_STEP_OF_SPECTRA = 2.0**-21  # of the faintest shade, which may be that of nearly all the sample
 _STEP_OF_LAGS = 2.0**-26  # of the operator's norm over the grid's width
 _LEAST_PEAK = 1e-20  # under it, TV's weight and the cache's differences leave single precision
 
@@ -129,7 +129,7 @@ def steps_of_set_up(problem: Problem, survey: Survey, lipschitz: float) -> tuple
     They move the volume about as much as float32's own rounding does. An exact job's are 0.
     See journal/decisions/job/rounding-the-set-up.md.
     """
-    step = _STEP_OF_SPECTRA * _share_of_steps(problem, survey) * survey.shades.densest
+    step = _STEP_OF_SPECTRA * _share_of_steps(problem, survey) * survey.shades.faintest
     return step, step / 2 * lipschitz / _longest_ray(problem.geometry)
 
 

@@ -14,7 +14,15 @@ from collections.abc import Container
 import numpy as np
 
 from nearhit.cache.local.codes import STEPPED_WIDTHS
-from nearhit.cache.policy.rounding import COARSEST, WHOLE, Bits, fewest_bits, first_within, widened
+from nearhit.cache.policy.rounding import (
+    COARSEST,
+    WHOLE,
+    WIDTHS,
+    Bits,
+    fewest_bits,
+    first_within,
+    widened,
+)
 from nearhit.cache.turns.allowance import Moment
 from nearhit.cache.turns.ledger import Momenta, repayment_of
 from nearhit.cache.turns.planner import WEAK_DAMPING, stepped_room
@@ -141,7 +149,7 @@ class OffloadedSolve(EveryPlane):
             return Rounding(Bits(*[STEPPED_WIDTHS[-1]] * 2), repayment=repayment)
         widths = fewest_bits(step / inputs, step * self._gain / allowed, allowed=1.0)
         stepped = np.outer([inputs, allowed * self._norm], np.ones(self._planes))
-        widths = widened(widths, self._peaks, stepped)
+        widths = widened(widths, self._peaks, stepped, WIDTHS[:-1])
         if not passes.crosses_links:
             return Rounding(widths, allowed, None, repayment)
         return Rounding(stepped_room(widths), allowed, stepped, repayment)

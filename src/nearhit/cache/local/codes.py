@@ -102,9 +102,9 @@ class Codes(NamedTuple):
     """From `Update.trend`, for stepped codes. Each piece may then be written or read only once."""
 
     def peak(self, rows: slice) -> float:
-        """A bound on what has been coded in these rows, from their units. Floats have none."""
+        """A bound on what has been coded in these rows, mostly from their units."""
         if self.bits == WHOLE:
-            return math.inf
+            return float(np.abs(self.array[:, rows].view(np.float32)).max(initial=0))
         words = self.array[:, rows].view(np.int16)
         pieces = words.reshape(*words.shape[:2], math.ceil(self.width / PIECE), 1 + 8 * self.bits)
         unit = np.int32((pieces[..., 0] & _UNIT_IN_HEAD).max(initial=0)) << 16

@@ -31,18 +31,16 @@ def fewest_bits(inputs: float, answers: float, allowed: float) -> Bits:
     return Bits(out, max(back, _LEAST_ANSWER))
 
 
-def widened(
-    bits: Bits, peaks: np.ndarray, errors: np.ndarray, widths: tuple[int, ...] = WIDTHS
-) -> Bits:
-    """At least these bits, and enough for pieces that are far larger than the rest.
+def widened(bits: Bits, peaks: np.ndarray, errors: np.ndarray, widths: tuple[int, ...]) -> Bits:
+    """At least these bits, and as far as the `widths` go, enough for the largest pieces.
 
     Both arrays are `[inputs or answers, location]`. The `peaks` are the norms that rounding would
     have lost of the last differences, with their largest value as its step.
     """
     with np.errstate(all="ignore"):
         levels = np.where(peaks > 0, peaks / errors, 0).max(axis=1) / COARSEST
-    needed = (next((b for b in widths if 2 ** (b - 1) >= each), WHOLE) for each in levels)
-    return Bits(*(max(a, min(b, WIDTHS[-2])) for a, b in zip(bits, needed, strict=True)))
+    needed = (next((b for b in widths if 2 ** (b - 1) >= each), widths[-1]) for each in levels)
+    return Bits(*map(max, bits, needed))
 
 
 def first_within(

@@ -42,6 +42,9 @@ _LONGEST_UNDAMPED = 16
 single precision's errors, and momentum amplifies an error that lasts."""
 _LEAST_LEADING = 0.15
 """The share of locations under which their turns would save less than the ledger costs."""
+_WITHOUT_PEAKS = 3
+"""The last iteration that is planned before any peak is known, or whose peaks no scaled code holds.
+Those have no level for zero, and would spread a dense part's rounding over its whole piece."""
 _WARMING = 3  # iterations through the entries, which measure the gains, before the first lead
 
 
@@ -240,10 +243,12 @@ class Planner:
         step = math.sqrt(np.mean(inputs.step**2))
         errors = self._allowance.errors(distance, inputs.at, step, turn.clears)
         bits = self._bits(distance[missed], self._gain[missed], errors[:, missed], turn)
-        if max(bits) == WHOLE:
-            return Plan(places, bits, turn)
         stepped = errors * [[1], [self._norm]]
-        bits = rounding.widened(bits, self._peaks[:, missed], stepped[:, missed])
+        widths = rounding.WIDTHS[:-1] if self._cross_links else rounding.WIDTHS
+        bits = rounding.widened(bits, self._peaks[:, missed], stepped[:, missed], widths)
+        is_unmeasured = not self._cross_links and inputs.at.iteration <= _WITHOUT_PEAKS
+        if max(bits) == WHOLE or is_unmeasured:
+            return Plan(places, Bits(WHOLE, WHOLE), turn)
         if not self._cross_links:
             return Plan(places, bits, turn, errors=errors)
         return Plan(places, stepped_room(bits), turn, errors=errors, stepped=stepped)
