@@ -66,6 +66,17 @@ Hits had nearly halved that pace, so the job seemed to last 125 s, and two fifth
 
 In the simulation, with a pace that falls by 45% half way, that spares one save and 3% of the time. The worst crash repeats the same seconds, which are 42% of the shorter job in place of 41%.
 
+## The two aims, measured
+
+| Job | Seconds | A save costs, s | Of the job | Saves take | The worst crash, by count |
+|---|---|---|---|---|---|
+| 512²×128 with 1,100 iterations, on three imitation machines of one Zen 5 core | 343 | 0.5 | 0.15% | 1.2%, for eight | 15%: a gap of 43 s, a save of 1.4 and a restart of 6 |
+| The slab with 80 iterations, on 16 machines with tunnelled links | 293 | About 5 | 1.7% | 7%, for four | 43% |
+
+Each is one run. The first's cost is what the 22 iterations around each save took beyond their neighbours, and single saves gave -0.5 to 1.4 s.
+So both aims are met where a save costs under 0.75% of the job, and missed where it costs more, as [the product above](#what-can-be-had) says they must be.
+The slab's is mostly [its links' 7 core-seconds a GB](what-a-save-costs.md). No job of 80 iterations and ten minutes was run for this; a save grows with an iteration, so its share would be the slab's.
+
 ## The last iteration
 
 | Option | An undisturbed slab | A crash in a long write |
@@ -75,7 +86,7 @@ In the simulation, with a pace that falls by 45% half way, that spares one save 
 | Stage it from a timer, during the writing | 0 | No iteration, but the misfit and the sinks could never use the state's memory |
 | **Stage it at once, and send it if the writing has taken four saves' time** | The copy in memory: 0.15 s, by count | No iteration, from then on |
 
-It is also sent as soon as a node drains, the job parks or is told to stop, or naming the volume fails. It also goes before a crash would repeat two fifths. A job without the memory for a snapshot stages it on its disk, as 0.5.0 did.
+It is also sent as soon as a node drains, the job parks or is told to stop, or naming the volume fails. It also goes before a crash would repeat two fifths. Nothing that was confirmed rests on it: until its commit nobody is told of it and the save before it stays, a job parks only after that commit, and a warm start without a save waits for one. A job without the memory for a snapshot stages it on its disk, as 0.5.0 did.
 
 ## After a failure
 
