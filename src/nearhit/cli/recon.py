@@ -33,6 +33,7 @@ def _option(panel: str, text: str, *flags: str, **more: Any) -> Any:
 _VOLUME, _SOLVER, _NODES = "Geometry and output", "Solver", "Nodes and saving"
 _FOUND = "found, on a full turn"
 _AXIS = "Unbinned detector column. auto: accept the one found on less than a full turn."
+_ROLL = "The axis's lean on the detector. Without it, the run asks if it sees one."
 _SLICES = (
     "The sample's thickness after binning, centred. A tilted solve needs it or --thickness. "
     "all: every slice that is seen, in which a flat, tilted sample's density reads too low."
@@ -66,7 +67,7 @@ def recon(
     ] = None,
     rotation_axis_roll: Annotated[
         float | None,
-        _option(_VOLUME, "The axis's lean on the detector.", metavar="DEG", show_default=_FOUND),
+        _option(_VOLUME, _ROLL, metavar="DEG", show_default="0"),
     ] = None,
     slices: Annotated[
         str | None,
