@@ -39,6 +39,12 @@ def test_every_known_issue_has_expected_failures():
     assert known_issues.IN_THE_LIMITS.keys() <= set(headings)
 
 
+def test_only_one_module_looks_at_other_threads_frames():
+    """Elsewhere a garbage collection could deadlock the look."""
+    lookers = [p.name for p in (ROOT / "src").rglob("*.py") if "_current_frames" in p.read_text()]
+    assert lookers == ["waits.py"]
+
+
 def test_native_code_counts_the_references_that_it_returns():
     """Python 3.12's `Py_RETURN_` macros count none, and one wheel also serves Python 3.11."""
     sources = list((ROOT / "src").rglob("*.[ch]"))

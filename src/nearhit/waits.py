@@ -65,15 +65,19 @@ def by_thread() -> dict[int, Wait]:
         return {ident: _waits_of(top) for ident, top in sys._current_frames().items()}
 
 
-def threads_in_our_code() -> list[threading.Thread]:
-    """Those that are now inside any function of this package."""
+def threads_inside(is_sought: Callable[[FrameType], bool]) -> set[int]:
+    """The `ident` of each thread that has such a frame now. It takes the care of `by_thread`."""
 
     def is_inside(top: FrameType) -> bool:
-        modules = (frame.f_globals.get("__name__", "") for frame, _ in traceback.walk_stack(top))
-        return any(module.startswith(f"{__package__}.") for module in modules)
+        return any(is_sought(frame) for frame, _ in traceback.walk_stack(top))
 
     with _looking, uncollected():
-        inside = {ident for ident, top in sys._current_frames().items() if is_inside(top)}
+        return {ident for ident, top in sys._current_frames().items() if is_inside(top)}
+
+
+def threads_in_our_code() -> list[threading.Thread]:
+    """The threads that are now inside any function of this package."""
+    inside = threads_inside(lambda f: f.f_globals.get("__name__", "").startswith(f"{__package__}."))
     return [thread for thread in threading.enumerate() if thread.ident in inside]
 
 

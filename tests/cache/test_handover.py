@@ -121,9 +121,10 @@ def test_notes_rest_while_none_arrives(hits, monkeypatch):
 def test_a_paused_index_costs_only_hits(hits, cluster, monkeypatch):
     monkeypatch.setattr("nearhit.cache.operator_entries.DEADLINE", 0.05)
     monkeypatch.setattr("nearhit.cache.remote.notes.PATIENCE", 0.05)
+    pids = eventually(lambda: all(now := [m.pids.cache for m in cluster.members()]) and now)
     with ExitStack() as stack:
-        for member in cluster.members():
-            stack.enter_context(paused(member.pids.cache))
+        for pid in pids:
+            stack.enter_context(paused(pid))
         own, remote = hits(0.1)
     assert own > 0 == remote
 

@@ -50,6 +50,7 @@
 | [changed-scan-blocks-its-command](changed-scan-blocks-its-command.md) | A scan that changed under a job without its command blocked that command | 0.3.0 | fixed |
 | [checked-command-gets-an-unchecked-job](checked-command-gets-an-unchecked-job.md) | A command with the checks on resumed, joined or collected a `--no-checks` job | 0.3.0 | fixed |
 | [compare-ignored-where-volumes-lie](compare-ignored-where-volumes-lie.md) | Volumes of one shape but of different places are refused by `compare` | 0.5.0 | fixed |
+| [ctrl-c-could-freeze-the-calling-program](ctrl-c-could-freeze-the-calling-program.md) | Interrupting `nearhit.reconstruct` could deadlock Python 3.11, if garbage was collected just then | 0.6.0 | fixed |
 | [dots-after-a-link-named-another-file](dots-after-a-link-named-another-file.md) | LINK/.. in an input's path starts where the link leads | 0.5.0 | fixed |
 | [dropped-leader-replaces-report](dropped-leader-replaces-report.md) | A dropped leader replaced a finished job's report with parts that don't exist | 0.3.0 | fixed |
 | [empty-folders-of-drafts-stayed](empty-folders-of-drafts-stayed.md) | An interrupted collect, or a cancel during a submission, left an empty folder of drafts | 0.5.0 | fixed |

@@ -27,6 +27,7 @@ until they notice. Each node had queued its commits on a thread of their own, so
 | Method | Tests | Found |
 |---|---|---|
 | Each test's processes paused at random for 5 to 200 ms, on crowded cores, with AVX2 instead of AVX-512 | 9,200 | No failure by chance. One test needed many cores |
+| The same, three times a second, on quick tests with threads or sockets | 1,850, twice | [A deadlock in the product](../commands/ctrl-c-could-freeze-the-calling-program.md) |
 | The default deadline set to 1 ns, so that a test fails if it depends on it | The cache's | The two above. The others that failed use a made-up clock, or try until they hit |
 | Both sides of every `<` in an assertion recorded, over repeated runs | All of these | The thinnest margin that varies is a worker's memory in the examination: 1.4%, with a spread of about 0.3% |
 | Saves made due at random iterations | 1,000 in files with cached jobs | A cached job clears its debts before a save, so its last bits depend on when the clock asks for one. One test compared two such volumes bit for bit, and now gives `save_every`. The floors on hits keep a third of slack |

@@ -10,7 +10,6 @@ import queue
 import sys
 import threading
 import time
-import traceback
 from collections.abc import Callable
 from concurrent.futures import Future
 from concurrent.futures import thread as pool_threads
@@ -54,8 +53,7 @@ def _let_it_start_threads(ident: int, patience: float) -> None:
     deadline, start = awake() + patience, threading.Thread.start.__code__
     while awake() < deadline:
         time.sleep(0.001)  # after which the interpreter's lock stays here for a while
-        top = sys._current_frames().get(ident)
-        if not (top and any(frame.f_code is start for frame, _ in traceback.walk_stack(top))):
+        if ident not in waits.threads_inside(lambda frame: frame.f_code is start):
             break
 
 
