@@ -54,7 +54,7 @@ def client(team: lockstep.Team, options: argparse.Namespace) -> None:
         found, seconds, name = set(), [], np.zeros(1, np.int64)
         for i, (query, radius) in enumerate(zip(queries, radii, strict=True)):
             began = time.monotonic()
-            entries = store.find(_SCOPE, query, float(radius), 16, began + DEADLINE, usage)
+            entries = store.find(_SCOPE, query, float(radius), 16, began + options.wait, usage)
             seconds.append(time.monotonic() - began)
             found |= {(i, int(name[0])) for e in entries if store.read(e, name, began + 1)}
         p50, p99 = np.percentile(seconds, [50, 99]) * 1e3
@@ -73,6 +73,7 @@ def main() -> None:
     parser.set_defaults(cache_memory=2 << 30)
     parser.add_argument("--keys", type=int, default=1_000_000)
     parser.add_argument("--tolerance", type=float, default=0.1)
+    parser.add_argument("--wait", type=float, default=DEADLINE, help="seconds for each search")
     options = parser.parse_args()
     with lockstep.cluster_for(options) as cluster:
         lockstep.run(client, options, cluster)
