@@ -323,6 +323,16 @@ def test_one_warning_says_what_kept_it_from_hitting(told, seconds, said, monkeyp
     assert said in warning
 
 
+def test_a_warning_says_why_a_path_that_rang_early_had_few_hits(caplog):
+    with connect(iterations=ITERATIONS) as cache:
+        operator = cache.linear(weak, **DECLARED | {"momentum": True})
+        for i in range(ITERATIONS):
+            operator(START + np.float32(1e-3 * (i + 0.4 * (16 < i < 22) * (i % 2))) * HEADING)
+        assert cache.stats()["lookups"] > 0
+    (warning,) = caplog.messages
+    assert "the path rings" in warning
+
+
 def test_empty_chunks_and_empty_calls_pass():
     with connect() as cache:
         operator = cache.linear(lambda x, _: weak(x), **DECLARED)

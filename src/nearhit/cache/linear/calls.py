@@ -131,9 +131,9 @@ class Calls:
             self._unmarked = 0
 
     def finish(self) -> None:
-        name, counts = self._entries.declared.name, self._entries.counts
+        name = self._entries.declared.name
         why, self.warns = self.warns and self.stats()["stepped_aside"], False
-        if why and _FEW * counts.hits < counts.lookups + counts.bypassed:
+        if why and self._has_few_hits:
             log.warning("the operator %s had few hits: %s", name, why)
         lives = self._lives
         has_held, lives.has_held = lives.has_held, False  # so that it raises only once
@@ -144,9 +144,15 @@ class Calls:
     def stats(self) -> dict[str, Any]:
         counts = self._entries.counts
         report, lives = counts.as_dict() | self._places.report(counts), self._lives
-        if lives.momentum and self._may_hit and not counts.lookups:
+        is_unexplained = not report["stepped_aside"] and self._has_few_hits
+        if lives.momentum and self._may_hit and (is_unexplained or not counts.lookups):
             report["stepped_aside"] = lives.settling.hindrance(self._now - 1)
         return report
+
+    @property
+    def _has_few_hits(self) -> bool:
+        counts = self._entries.counts
+        return _FEW * counts.hits < counts.lookups + counts.bypassed
 
     def _admit(
         self, xs: Sequence[np.ndarray] | np.ndarray, locations: Sequence[Any]
