@@ -51,9 +51,10 @@ def test_a_resume_just_before_the_end_leaves_no_larger_error():
 @pytest.mark.parametrize(
     ("changes", "exact_on"),
     [
-        ({}, ()),
-        ({"iterations": 36}, (Route.NEAR,)),
-        ({"tv": 0.3}, (Route.NEAR,)),
+        ({}, (Route.NEAR,)),
+        ({"tilt": 35}, ()),
+        ({"tilt": 35, "iterations": 36}, (Route.NEAR,)),
+        ({"tilt": 35, "tv": 0.3}, (Route.NEAR,)),
         ({"bright": 60}, (Route.NEAR, Route.LINKS)),
         ({"tilt": -55, "bright": 5}, (Route.NEAR, Route.LINKS)),
         ({"bright": 30, "tilt": 20}, ()),

@@ -12,6 +12,9 @@ But a wide missing cone damps no error. On pads at 60°, the last bit of the dat
 
 **Fix.** Above 45° every job is solved exactly. So is an uneven sample, now under `--cache on` too: that option overrides what the cache costs, and never what is safe.
 
+**Half floats stop at 35°.** A retest found 11.1% and 10.9% beside thin pins at 45° in one machine's incremental solve, where the last bit gave 3.6% and 6.6%. At 30 to 40° its worst was 6.0%.
+On the second scan, refreshes in each of the first eight iterations, or in every sixth, or twice the planes in single precision all left 7.5 to 8.2%. So no cheap change gives a margin.
+
 **The limits on the range stay.** With both cures in, 106 fresh scans at 25 to 45° were made as uneven as a range of 28 allows, and solved 210 times with resumes and early ends.
 Two solves were over 10% (12.7% and 11.6%, with last bits of 2.4% and 5.2%), and five more over 7.5%. All seven had a tilt of 45° and a range of 24 to 30. So above 20° the limit is still 12.
 

@@ -29,7 +29,7 @@ _MOST_RANGE, _MOST_RANGE_FOR_HALVES = 28.0, 14.0
 """The densest shade over the faintest, beyond which any rounding or half floats lose too much.
 See `journal/bugs/reuse/half-floats-beside-dense-beads.md`."""
 _STEEP, _MOST_RANGE_IF_STEEP = math.radians(20.5), 12.0
-_STEEPEST = math.radians(45.5)
+_STEEPEST, _STEEPEST_FOR_HALVES = math.radians(45.5), math.radians(35.5)
 """A wide missing cone damps no error. See `steep-tilts-moved-faint-features.md` there."""
 _USUAL_ITERATIONS = 80  # a shorter solve closes its errors with exact steps
 _WEAKEST_TV = 0.1
@@ -87,7 +87,8 @@ def gains_from_increments(problem: Problem, survey: Survey) -> bool:
     is_thick = stiff_planes(g) <= _MOST_STIFF * g.convolved_planes
     is_even = share >= _LEAST_EVENNESS
     is_even &= survey.shades.densest <= _MOST_RANGE_FOR_HALVES * survey.shades.faintest
-    return is_thick and is_even and not g.offset_scan and bool(problem.tolerance)
+    is_damped = abs(g.tilt) <= _STEEPEST_FOR_HALVES and not g.offset_scan
+    return is_thick and is_even and is_damped and bool(problem.tolerance)
 
 
 def _may_pay(problem: Problem, survey: Survey, route: Route) -> bool:
