@@ -81,6 +81,7 @@ def test_a_rank_that_was_paused_until_the_folder_was_cleared_ends(tmp_path, star
     leader, other, late = srun(start, 3, tmp_path, "a file")
     leader.stdout.readline()
     late.send_signal(signal.SIGSTOP)
+    os.waitpid(late.pid, os.WUNTRACED)
     (tmp_path / "finish").touch()
     assert [leader.wait(60), other.wait(60)] == [0, 0]
     cluster_folder.clear(tmp_path)

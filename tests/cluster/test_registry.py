@@ -150,6 +150,7 @@ def test_etcd_survives_the_loss_of_any_member_but_not_of_two(tmp_path):
 
         assert registry.swap("k", 0, b"before")
         (paused := in_use()).send_signal(signal.SIGSTOP)
+        os.waitpid(paused.pid, os.WUNTRACED)
         assert registry.swap("k", 1, b"one paused")
         paused.send_signal(signal.SIGCONT)
         in_use().kill()
@@ -165,6 +166,7 @@ def test_an_etcd_that_is_away_gets_one_request_at_a_time_until_it_returns(tmp_pa
         registry = EtcdRegistry(etcd.url, SECRET, timeout=2)
         registry.post("k", b"before")
         etcd.processes[0].send_signal(signal.SIGSTOP)
+        os.waitpid(etcd.processes[0].pid, os.WUNTRACED)  # its other threads run on until then
         with pytest.raises(RegistryUnavailable, match="no answer"):
             registry.peek("k")
         registry._timeout, sent = 600, registry.operations

@@ -23,7 +23,7 @@ from tests.recon.killed_commands import BLIND, HELD_AT_THE_END, at_start, finish
 
 # Every process runs this first. The first to get to the event stops, and a worker its agent too.
 HANG = """
-import os, signal, sys
+import os, signal, sys, threading
 
 def hook(event, arguments):
     if event == {event!r} and {where!r} in str(arguments[0]) and {name!r} in str(arguments[0]):
@@ -33,7 +33,7 @@ def hook(event, arguments):
         except FileExistsError:
             return
         os.kill(os.getppid(), signal.SIGSTOP)
-        os.kill(os.getpid(), signal.SIGSTOP)
+        signal.pthread_kill(threading.get_ident(), signal.SIGSTOP)  # or this thread would run on
 
 sys.addaudithook(hook)
 """
