@@ -36,8 +36,8 @@ the `release` that first held the entry and, if something has taken its place, `
 | [Reading a scan](decisions/reading/README.md) | 7 |
 | [Real instruments](decisions/instruments/README.md) | 9 |
 | [Checking the geometry](decisions/geometry/README.md) | 13 |
-| [The cache in users' solvers](decisions/own-solver/README.md) | 22 |
-| [The cache across nodes](decisions/cache-sharing/README.md) | 9 |
+| [The cache in users' solvers](decisions/own-solver/README.md) | 23 |
+| [The cache across nodes](decisions/cache-sharing/README.md) | 10 |
 | [Saving](decisions/saving/README.md) | 12 |
 | [Failures](decisions/failures/README.md) | 13 |
 | [Clusters and their machines](decisions/cluster/README.md) | 15 |

@@ -9,6 +9,7 @@
 | [be-told-the-detail](be-told-the-detail.md) | Near hits need `detail=`, which caps the norm of each error; the search for an input's faintest part is gone | 0.6.0 | stands |
 | [channels-are-declared](channels-are-declared.md) | A FISTA names its channels with `channels=`, and none is detected | 0.4.0 | Replaced: By [be-told-the-detail](be-told-the-detail.md) |
 | [cheap-calls](cheap-calls.md) | One loss budget and one probe schedule decide which calls use the cache | 0.2.0 | stands |
+| [earlier-figures](earlier-figures.md) | The manual's figures for users' solvers before they were measured again, most of them from 0.5.0 or earlier | 0.6.0 | stands |
 | [evicting-by-the-cycle](evicting-by-the-cycle.md) | Keep a stable subset, where LRU would keep nothing useful | 0.1.0 | stands |
 | [exact-repeats](exact-repeats.md) | Inputs that repeat within an iteration skip the gates and have their own account, and trials go to the longest waiting | 0.4.0 | stands |
 | [keywords-by-signature](keywords-by-signature.md) | A function gets `location=` and `scale=` by its signature, and an ambiguous call stops | 0.4.0 | stands |
