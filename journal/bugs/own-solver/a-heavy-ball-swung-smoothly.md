@@ -28,3 +28,5 @@ Over 1.3, closing now raises. Of the solves under that, the worst used 53% of a 
 The last step's size does not separate them: FISTAs reached 6.6% of the norm, and a bad solve had 1.3%. Nor does the path before the first life, which was 0.7 for a bad one, so the hits can't be refused in time.
 
 On 800 fresh seeds each (`python -m benchmarks.reuse.momentum --solves 800 --seed 70000 --heavy-ball 0.99`), none was off course in silence. 27 ended in an error with a momentum of 0.9, and 108 with 0.99.
+
+An independent test, run by a model, found false alarms. Four of eight FISTAs that began ten times as large as their answer, under a very coarse detail, travelled 1.30 to 1.47 norms with a drift of only 0.3%. The limit stays, since a bad solve had 1.56.
