@@ -39,7 +39,7 @@ the `release` that first held the entry and, if something has taken its place, `
 | [The cache in users' solvers](decisions/own-solver/README.md) | 23 |
 | [The cache across nodes](decisions/cache-sharing/README.md) | 10 |
 | [Saving](decisions/saving/README.md) | 12 |
-| [Failures](decisions/failures/README.md) | 13 |
+| [Failures](decisions/failures/README.md) | 14 |
 | [Clusters and their machines](decisions/cluster/README.md) | 15 |
 | [The code and its tests](decisions/code/README.md) | 6 |
 

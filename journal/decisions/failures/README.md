@@ -3,6 +3,7 @@
 | Entry | Summary | Release | Status |
 | --- | --- | --- | --- |
 | [checking-0.4.0-from-outside](checking-0.4.0-from-outside.md) | Before 0.4.0, two checks held records of clients and jobs under faults, and another projector's scans, against each promise | 0.4.0 | stands |
+| [checking-0.6.0-from-outside](checking-0.6.0-from-outside.md) | Before 0.6.0, an independent check by a model held a record of jobs, users' state and lookups under 254 faults against each promise | 0.6.0 | stands |
 | [failures-that-repeat](failures-that-repeat.md) | A node is left out after its second loss, for longer each time, and saves follow the observed rate of failures | 0.4.0 | stands |
 | [fault-testing](fault-testing.md) | Record system calls, and hold the job at a gate | 0.1.0 | stands |
 | [jobs-that-nobody-watches](jobs-that-nobody-watches.md) | Agents look after jobs that have no worker or command | 0.1.0 | stands |
