@@ -54,7 +54,7 @@ The rows marked "alone" had the two cores to themselves, on 2abe64cf. They are s
 | etcd is away for 12 or 60 s, and a node is lost | Work within 5 s of its return | 1.9 and 2.2 s alone; 4.4 and 5.3 s in the record |
 | A disk takes 4 MB/s | Saves go round it, with a notice | Both |
 | A link has 100 Mbit/s from the start | Named, and 1.3 times the time | Alone: left out, 23.0 s against 18.4 to 21.8 on the other three |
-| It slows to that later | The same | Not named, in a cached job that waited for cores more than for the link |
+| It slows to that later | The same | Not named, also alone, in a cached job that sends only 1.6 MB an iteration |
 | A link loses 5% each way | The same | **Missed.** Alone: named but kept, 43.4 to 43.6 s against 21.8, or twice the time. Iterations took 0.14 s in place of 0.07 |
 
 ## Findings
