@@ -71,7 +71,7 @@ def make(seed: int) -> varied_scans.VariedScan:
     lines = varied_scans._project(table, degrees, tilt, height, width, axis, roll)
     faults = [name for name, chance in varied_scans._FAULTS.items() if rng.random() < chance]
     dose = int(rng.choice([25, 300, 3000, 20000]))
-    lines *= rng.uniform(0.3, 3) / lines.max()
+    lines *= rng.uniform(0.3, 3) / (lines.max() or 1)  # a shape may lie outside every view
     counts = varied_scans.detect(lines, degrees, faults, dose, rng)
     kinds = name, f"{arc:.0f} degrees", f"{dose} photons", *faults
     return varied_scans.VariedScan(*counts, degrees, float(tilt), axis, roll, depth, table, kinds)
