@@ -41,7 +41,7 @@ the `release` that first held the entry and, if something has taken its place, `
 | [Saving](decisions/saving/README.md) | 12 |
 | [Failures](decisions/failures/README.md) | 14 |
 | [Clusters and their machines](decisions/cluster/README.md) | 15 |
-| [The code and its tests](decisions/code/README.md) | 6 |
+| [The code and its tests](decisions/code/README.md) | 7 |
 
 ## Bugs
 
