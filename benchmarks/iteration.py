@@ -29,7 +29,7 @@ from nearhit.lamino.geometry import Geometry, make_geometry
 from nearhit.lamino.solver.momentum import momentum
 from nearhit.team.alone import Alone
 
-_AFTER_REFRESHES = 46
+_AFTER_REFRESHES = 64
 
 
 def prepared(geometry: Geometry, cached: bool) -> tuple[CpuBackend, Step]:
@@ -70,7 +70,7 @@ def time_exact(geometry: Geometry, repeats: int) -> None:
 
 def time_incremental(geometry: Geometry, repeats: int) -> None:
     backend, step = prepared(geometry, cached=True)
-    solve = IncrementalSolve(backend.incremental(0, step, stiff_planes(geometry)), 1)
+    solve = IncrementalSolve(backend.incremental(0, step, stiff_planes(geometry)), 1, 80)
 
     def iterate(done: int, from_zero: bool = False) -> None:
         solve.step(_AFTER_REFRESHES + done, 1.0, from_zero)

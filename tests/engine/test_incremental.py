@@ -15,7 +15,7 @@ from nearhit.lamino.solver.survey import tv_threshold
 from tests.engine.team import on_team
 
 pytestmark = pytest.mark.usefixtures("one_blas_thread")
-EXACT_STEPS = 7
+EXACT_STEPS = 11
 
 
 @cache
@@ -53,7 +53,7 @@ def test_planes_that_cross_links_are_rounded_instead():
 
 
 def test_a_solve_goes_on_from_its_state_alone():
-    volume, tally = solved(trial().data_term, lambda engine, i: i in (30, 31) and engine.stop())
+    volume, tally = solved(trial().data_term, lambda engine, i: i in (36, 37) and engine.stop())
     assert tally.bypassed == (EXACT_STEPS + 3) * trial().geometry.convolved_planes
     assert local_change(volume) < 8e-6
 

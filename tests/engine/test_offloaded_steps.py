@@ -41,7 +41,7 @@ def test_one_machine_carries_nothing_and_replays_the_same_bits(nodes):
             assert not (solve.passes.remainders or solve.passes.owed)
 
     volumes, tally = as_one_machines_default(nodes, each)
-    assert tally.near_misses == 7 * trial().geometry.convolved_planes  # the rest are refreshes
+    assert tally.near_misses == 6 * trial().geometry.convolved_planes  # the rest are refreshes
     exact = trial().solve_all([1.0])[0][0]
     assert np.linalg.norm(volumes[0] - exact) < 1e-5 * np.linalg.norm(exact)
     np.testing.assert_array_equal(as_one_machines_default(nodes, postponed=0).volumes, volumes)

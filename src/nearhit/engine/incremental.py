@@ -16,7 +16,7 @@ from nearhit.engine.tally import Tally
 from nearhit.lamino.geometry import Geometry
 from nearhit.lamino.solver.momentum import momentum
 
-_REFRESHES = (2, 5, 11, 22, 44)
+_REFRESHES = (2, 5, 8, 11, 16, 22, 32, 44, 62)
 """After so many steps. The early ones are the longest, and leave the largest errors."""
 _LATER_REFRESHES = 40  # steps apart
 SHORT_SOLVE = 60

@@ -89,7 +89,7 @@ def test_the_cache_stays_on_while_state_is_offloaded(
     exact = solve(tmp_path, "exact.h5", no_cache=True, **job)
     limited = solve(tmp_path, "limited.h5", memory=limit, tolerance=0.1, **job)
     # Whole planes, or none, serve the steps from zero and the refreshes of the solve without TV.
-    assert limited.bypassed == (2 + 4 + CLOSING_ITERATIONS) * len(limited.hits[0])
+    assert limited.bypassed == (2 + 6 + CLOSING_ITERATIONS) * len(limited.hits[0])
     assert limited.near_misses == limited.lookups > limited.bypassed
     for volume, expected in zip(limited.volumes, exact.volumes, strict=True):
         assert distance(read(volume), read(expected)) < 0.01
