@@ -4,6 +4,7 @@
 | --- | --- | --- | --- |
 | [a-budget-for-hits](a-budget-for-hits.md) | Hits are limited by how much the resting results change, against the volume's density. That keeps faint features at the worst spots, and leaves at most a fifth of hits | 0.6.0 | stands |
 | [a-fistas-first-hits](a-fistas-first-hits.md) | A lone chunk stores no results until its path is smooth; trying all chunks early did not pay | 0.4.0 | stands |
+| [an-independent-search-for-wrong-volumes](an-independent-search-for-wrong-volumes.md) | An independent check by a model, with its own samples, found faint features moved by up to 68% under the defaults; after the fixes its worst was 6.4% | 0.6.0 | stands |
 | [capping-the-results-error](capping-the-results-error.md) | A user's FISTA gets a cap on the error in the result, and seldom two hits in a row | 0.4.0 | stands |
 | [clearing-debts-before-a-save](clearing-debts-before-a-save.md) | A cached solve gets two iterations' notice of a save or a row move, and repays its debts in the second, so a save holds a state that owes next to nothing | 0.6.0 | stands |
 | [closed-loop](closed-loop.md) | Gates that close when the solver's steps wobble | 0.1.0 | Replaced: In `recon`, by [one-rule](one-rule.md) |
