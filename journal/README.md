@@ -48,7 +48,7 @@ the `release` that first held the entry and, if something has taken its place, `
 | Topic | Entries |
 | --- | --- |
 | [Bugs of reuse in `recon`](bugs/reuse/README.md) | 28 |
-| [Bugs of the cache in users' solvers](bugs/own-solver/README.md) | 91 |
+| [Bugs of the cache in users' solvers](bugs/own-solver/README.md) | 92 |
 | [Bugs of the cache across nodes](bugs/cache-sharing/README.md) | 21 |
 | [Bugs of saves and offloaded state](bugs/saves/README.md) | 54 |
 | [Bugs of clusters and their teams](bugs/cluster/README.md) | 57 |

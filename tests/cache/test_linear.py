@@ -333,6 +333,26 @@ def test_a_warning_says_why_a_path_that_rang_early_had_few_hits(caplog):
     assert "the path rings" in warning
 
 
+def test_a_first_guess_that_is_far_too_large_stays_on_course():
+    """While it fades, the lives' relative errors add up."""
+    random = np.random.default_rng(0)
+    gains = np.float32(0.05) * (1 + random.random((8, 1024), np.float32) / 5)
+    gains[0] = random.uniform(0.3, 1, 1024)
+    truth, start = random.random((2, 8, 1024), np.float32)
+
+    def descend(many):
+        x = 1000 * start
+        for _ in range(125):
+            x = x - (np.array(many(x)) - gains * truth)
+        return x
+
+    with connect(iterations=125) as cache:
+        told = {"step": 1, "momentum": False, "detail": 1000, "spread": 1}
+        x = descend(cache.linear(lambda x, p: gains[p] * x, **told).many)
+        assert cache.stats()["hits_local"] > 0
+    assert drift(x, descend(lambda x: gains * x)) < 0.01
+
+
 def test_empty_chunks_and_empty_calls_pass():
     with connect() as cache:
         operator = cache.linear(lambda x, _: weak(x), **DECLARED)

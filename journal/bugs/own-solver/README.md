@@ -54,6 +54,7 @@
 | [closing-raises-with-mpi4py-3](closing-raises-with-mpi4py-3.md) | With mpi4py 3.1, closing a cache that had a split operator raised `AttributeError`. | 0.3.0 | fixed |
 | [deadline-grew-with-size](deadline-grew-with-size.md) | A large lookup was given more than the promised 5 ms | 0.3.0 | fixed |
 | [equal-locations-of-two-types](equal-locations-of-two-types.md) | The locations 2 and 2.0 shared results, although a function can tell them apart | 0.5.0 | fixed |
+| [errors-added-up-while-a-first-guess-faded](errors-added-up-while-a-first-guess-faded.md) | Gradient descent from a guess 100 times too large drifted by 1 to 3%, since each life's error was limited by a norm that kept falling | 0.6.0 | fixed |
 | [errors-were-capped-by-the-bright-parts](errors-were-capped-by-the-bright-parts.md) | One cap, from the faintest part of each input, replaces the detectors of dim parts in users' solvers; it costs a bounded FISTA most of its hits | 0.5.0 | Replaced: Its search for the faintest part, by [be-told-the-detail](../../decisions/own-solver/be-told-the-detail.md) |
 | [every-tensor-result-was-copied](every-tensor-result-was-copied.md) | A wrapped PyTorch function took 1.10 to 1.17 times as long where reuse didn't pay | 0.3.0 | fixed |
 | [fixed-step-refuses-channels-that-it-ignored](fixed-step-refuses-channels-that-it-ignored.md) | A fixed-step program of 0.4.0 raises if its channels don't fit the input | 0.5.0 | fixed |

@@ -42,6 +42,7 @@ _ALONE = 9  # added to the spread, since few locations have no neighbours to off
 _DRIFT = 0.1  # of the inputs' norm: what stands for the detail in the limit on norms
 _RINGING = 0.6  # of a step: a bend at which no life begins
 _BREAK = 1.5  # the same to end one, which leaves its errors uncancelled
+_SHRUNK = 4.0  # times: on an input that keeps fading, the lives' relative errors add up
 _MOST_LOSSES = 5  # that double a rest
 _SETTLED = 12  # calls, after which ringing shortens a location's lives for good
 
@@ -82,6 +83,8 @@ class Course(msgspec.Struct, array_like=True):
     """The norm of the result's change in one call."""
     peak: float = math.inf
     """The largest value of that change."""
+    first_norm: float = 0.0
+    """Of the input, at its first life."""
 
     def learn(self, elapsed: float, moved: float, change: float, peak: float) -> None:
         """A new result differs from the last by these, and its input has `moved` by that norm."""
@@ -147,11 +150,13 @@ class Lives:
             course.losses = 0
         is_calm = seen.bend <= _RINGING * seen.step and now >= course.resumes
         is_safe = not self.settling.hindrance(now) if self.has_momentum else self.is_damped
-        may_hold = is_safe and is_calm and self.haste(seen) <= 1
+        has_shrunk = _SHRUNK * seen.norm < course.first_norm
+        may_hold = is_safe and is_calm and not has_shrunk and self.haste(seen) <= 1
         course.life = self.longest(course, now, seen, scale) if may_hold else 1
         life = 1 + -(now + 1 + course.turn) % course.life
         course.due, course.middle, course.pace = now + life, now + (life - 1) / 2, seen.step
         self.has_held |= life > 1
+        course.first_norm = course.first_norm or seen.norm * (life > 1)
         # Steps shorten as a solve settles.
         return (life - 1) / 2 - (life * life - 1) / (4 * (now + 3))
 
