@@ -29,7 +29,7 @@ the `release` that first held the entry and, if something has taken its place, `
 | Topic | Entries |
 | --- | --- |
 | [The solver](decisions/solver/README.md) | 17 |
-| [When a result may be reused](decisions/reuse/README.md) | 16 |
+| [When a result may be reused](decisions/reuse/README.md) | 17 |
 | [An iteration of `recon`](decisions/iteration/README.md) | 26 |
 | [State larger than memory](decisions/offloading/README.md) | 11 |
 | [The start and the end of a job](decisions/job/README.md) | 24 |

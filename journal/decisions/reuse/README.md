@@ -15,6 +15,7 @@
 | [one-rule](one-rule.md) | One rule weighs a hit's lasting error by its gain and age, so that ordinary scans hit and hidden parts keep their contrast | 0.4.0 | Replaced: In part, by [features-under-the-noise](../../bugs/reuse/features-under-the-noise.md) and [a-width-for-each-piece](../iteration/a-width-for-each-piece.md). Its limit on hits, by [turns](turns.md) |
 | [ringing-at-the-cap](ringing-at-the-cap.md) | A ceiling on the error that a hit leaves in the gradient | 0.2.0 | Replaced: In `recon`, by [one-rule](one-rule.md) |
 | [solvers-we-know-nothing-about](solvers-we-know-nothing-about.md) | Cautious gates, unless a solver is declared and behaves so | 0.1.0 | Replaced: Its cost model, by [cheap-calls](../own-solver/cheap-calls.md) |
+| [the-goals-and-their-limits](the-goals-and-their-limits.md) | Faint features are kept on fresh seeds, at a tenth of 0.5.0's local change. 35% of hits and 6% of the bytes are missed, since either would spend that accuracy | 0.6.0 | stands |
 | [turns](turns.md) | Even and odd planes take turns to hit, and a ledger for each plane repays the errors of its hits, which keeps faint features beside beads | 0.6.0 | stands |
 | [weak-structure](weak-structure.md) | Measure errors against the structure, not the whole input | 0.1.0 | Replaced: Its cap for faint samples, by [ringing-at-the-cap](ringing-at-the-cap.md) |
 | [why-hits-stop-near-two-thirds](why-hits-stop-near-two-thirds.md) | The solver's stability limits hits, so don't chase more | 0.1.0 | stands |

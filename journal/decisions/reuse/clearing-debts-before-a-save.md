@@ -47,6 +47,17 @@ On ordinary samples a dropped debt hardly shows: chips and particles of 64 pixel
 
 ## The cost
 
+A chip of 512²×128 on two nodes over sockets (`benchmarks/socket_team.py --saves 14 30 47 64`), one run each on a busy machine:
+
+| Slow links | Bits a value | Hits | Processor time, ns a value | Local change, millionths |
+|---|---|---|---|---|
+| Before both cures | 3.14 | 10% | 10.6 | 2.9 |
+| After, without saves | 3.14 | 10% | 12.3 | 2.9 |
+| With four saves | 3.24 | 9% | 11.3 | 4.8 |
+
+So four saves cost 3% of the bytes and a point of hits. The times are too noisy to show a cost: the run without saves did less work than the one with them. On fast links the wider codes took 6.9 bits to 8.4, before their first iterations became whole.
+On six samples of 192 pixels, saves in every third, fourth or fifth iteration roughly halved the hits, and left the local change at 2 to 5.5 millionths, where it had been 2 to 5.
+
 - A suspension, a drain or a change of team comes up to two iterations later.
 - Saves follow the clock, so two cached runs between machines differ within the drift. Row moves and crashes did that already.
 - Under `--save-every 1` or `2` nothing hits.
