@@ -17,7 +17,7 @@ release: 0.6.0
 | The same, and a node lost | Work within 5 s of etcd's return | 3.0 s; 20 iterations repeated | Yes |
 | One disk at 10 MB/s | Saves go round it, and the job says so | 35 s, three saves, and the notice | Yes |
 | One link at 100 Mbit/s | 1.3 times the three machines' time, and named | 1.06 and 0.78 times, left out before the set-up. Before the fix below, 1.6 | Yes, if it is slow from the start |
-| One link loses 5% | The same | 1.23, 0.95 and 0.72 times; named, and kept | Yes, without added delay |
+| One link loses 5% | The same | 1.23, 0.95 and 0.72 times; named, and kept | Only where iterations are long. [A small job took 2.0 times](#a-lossy-link-that-was-kept) |
 
 The queue's targets [are met](../../../docs/performance/cluster.md#a-long-queue) on a small job. A high job also waits for the other's present iteration, or for the end of its writing.
 
@@ -25,6 +25,12 @@ The queue's targets [are met](../../../docs/performance/cluster.md#a-long-queue)
 
 Before the set-up, a link had to be slow and to stand out fourfold in each of two tests. But a new connection's first megabyte can take 40 ms on any link, against 96 ms on the slow one.
 The set-up then ran through it, and the first save came after 34 s in place of 8. Only the second test now compares the links.
+
+## A lossy link that was kept
+
+An independent test, run by a model, had 240 iterations of a 160²×32 volume on four imitation machines, of which one lost 5% of its packets each way. It took 43.4 and 43.6 s, against 18.4 to 21.8 on three sound machines.
+A lost last packet holds the team for [at least 50 ms](../iteration/slow-machines.md#links-and-work-judged-apart), which is little in an iteration of half a second, and doubled this one's 70 ms.
+Leaving the node out would have paid, but it was only named. We suspect the price: the rule counts by how much its time in transit exceeds the next node's, and a loss stalls both ends. That was not confirmed, and is open.
 
 ## Going further while etcd is away
 
