@@ -71,3 +71,17 @@ One command gave up after 120 s without a worker. The campaign had the same core
 - Of the other agent's growth, 2 MB lay in the C library's heaps for threads, of which it had 23 against a new agent's 17; 0.9 MB in the main heap; and 0.9 MB in Python's own.
   It rose in steps, most of them late in the run. That suggests peaks and not a leak, but an hour doesn't show that it is bounded.
 - Open files and threads stayed level, and the registry had at most about 120 keys.
+
+### Why the agents grew
+
+`mallinfo2` and `tracemalloc` inside them showed that it was mostly memory that had been freed: 2.5 to 3 MB within four minutes, in the heaps of threads that had ended, while what was in use rose by 0.1.
+An agent now has two heaps, and trims them when a job ends. A second soak, of 60 minutes, had 355 jobs, 254 clients and 142 faults. None failed, and no state stayed.
+
+| MB | At first | After 15 minutes | After 30 | At the end |
+|---|---|---|---|---|
+| Private, of the agent that never kept the queue | 16.7 | 18.0 | 18.1 | 19.1 |
+| The first node's | 16.7 | 31.3 | 31.4 | 32.0 |
+| Freed but kept by the C library, in either | 0.2 | 0.5 to 0.6 | 0.4 to 0.7 | 0.5 to 0.7 |
+
+One step of 0.5 MB in use, in the first row, is unexplained. Otherwise what is in use still rises by about ten small objects and 0.5 KB for each job.
+Some of that is the job's row in the roster, which an agent keeps in order to tell others of its end. So an agent is not strictly bounded: it needs about 1 MB for each thousand jobs.
