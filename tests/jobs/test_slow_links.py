@@ -68,6 +68,12 @@ def test_little_evidence_names_no_link(iterations):
     assert not verdicts(iterations)
 
 
+def test_a_pause_whose_transit_is_counted_an_iteration_late_names_no_link():
+    usual, none = (0.2, 0.06, np.full(3, 0.01), np.zeros(3)), np.zeros(3)
+    pause, after = (15, 0.06, usual[2], none), (0.2, 0.06, np.array([0.01, 0.01, 15]), none)
+    assert not verdicts([*[usual] * 2, pause, after, *[usual] * 20])
+
+
 @pytest.mark.parametrize(
     ("first", "second", "others", "traffic", "is_found"),
     [

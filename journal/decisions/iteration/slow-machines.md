@@ -119,6 +119,8 @@ Lateness is gone, with its counting in every message. Each fault is now read whe
   This too takes the kernel's count, since by the clock a starved worker looks the same.
 - **A lost last packet** held the whole team for TCP's 200 ms. The mesh now asks for 50 ms, which Linux allows from 6.15. At 25 ms, the iterations under 5% of loss took 13.1 and 15.6 s, against 19.4 and 19.5.
   We took 50 to stay above a delayed acknowledgement.
+- **A pause was counted twice.** Transit is read before an iteration's sum, so a link that fell silent in that sum showed in the next, short iteration: 4.9 s in one of 0.03 s. Only the longest iteration was left out of the means.
+  Seed 344 of the fault campaign thus dropped a sound node after 12 s of silence, and repeated four iterations. An iteration with over twice its own time in transit is now skipped; recorded jobs on shaped links have at most 1.6 times.
 - **Needless repeats** at first counted as losses, so an independent test, run by a model, was told of lossy links in 9 of about 45 jobs with sound links and starved workers.
   TCP probes a peer that is late to acknowledge, and that peer then reports the duplicate. Such repeats are now taken off: all 348 on four sound machines that shared one core, and under a tenth of 9,413 in two jobs of which one had a lossy link. That was still named.
 

@@ -71,6 +71,8 @@ class SlowLinks:
         No link could make it shorter than the last node's `work`. For each node, `transit` is for
         how long its link carried messages, and `lost` the share of their bytes that it lost.
         """
+        if transit.max() > 2 * seconds:  # a pause in the last iteration's sum is counted only now
+            return None
         self._history.append((seconds, work, transit, lost))
         nodes, recent = len(transit), self._recent()
         if nodes < _LEAST_NODES or not recent:
