@@ -11,6 +11,7 @@ import psutil
 
 import nearhit
 from nearhit.cluster.launch import local
+from nearhit.state.ledger import list_jobs
 from tests.recon.jobs import TILT
 
 
@@ -32,5 +33,7 @@ def peak_of_a_node(scan, limit, tmp_path, slices, axis, encrypts=True, **more):
             for agent in agents:
                 with suppress(psutil.Error):
                     sizes = [each.memory_info().rss for each in (agent, *agent.children(True))]
-                    others = max(others, sum(sizes) - max(sizes))
+                    # Afterwards the next worker starts while this one dies, long after its peak.
+                    if all(job.status != "done" for job in list_jobs(cluster.registry).values()):
+                        others = max(others, sum(sizes) - max(sizes))
     return run.result().peak_memory + others

@@ -20,6 +20,7 @@ until they notice. Each node had queued its commits on a thread of their own, so
 | The rest of a job fits into the moment after a kill | The workers are killed with their agent, and that epoch's later commits are lost |
 | A job of 1,500 or 10,000 small iterations must outlast a preview, or several commands | `Gate.ajar` lets it make five iterations a second until the test has acted. Unlike a shut gate, it still lets the job answer and give way |
 | SIGSTOP has stopped a process. Its other threads run on until one thread gets a core and takes the signal, and etcd once answered meanwhile | The test waits for the stop, or a thread signals itself |
+| No sample of a node's memory falls just after the job, when the next worker starts beside the dying one. The sum was once 46 MB too high. The logs' times fit that cause, but the sample was not kept | Only samples from before the job's end are added to its worker's peak |
 | Two tests count hits under the real 5 ms deadline | They lift it, like their neighbours. One now wants all 500 hits, not half |
 | One case took 114 s under load, against a timeout of 300 | Its 12 seeds are three cases |
 
