@@ -212,3 +212,25 @@ At 256, complex waves give the same errors, and an elliptical mask changes them 
 | Four of 128²×16, of five kinds of sample | 0.03 | 11 to 14 | 0.3 |
 | The same with 100 photons a pixel | 0.05 | 12 | 0.3 |
 | Four of 640²×80, written as uint16 | 0.02 | 117 | 10.5 |
+
+## Offloading, on unfinished code of 0.6.0
+
+A chip of 768²×192 on one node of three Zen 5 cores, with about a tenth of its state in memory. These are single runs, on a shared virtual disk of 2 GB/s.
+Bytes are the kernel's count for the whole job.
+
+| | Seconds from scan file to volume | Bytes read and written, for a voxel and iteration |
+|---|---|---|
+| `--memory 420M` | 235 | 49 |
+| The same in version 0.5.0 | 278 | 62 |
+| In memory, with `--no-cache` | 54 | 0 |
+
+With `--no-cache` an offloaded iteration moves 64 bytes. Across slow links a cached one also carries what its rounding loses: 512²×128 on two nodes of 260M moved 65, with its saves.
+
+### Where an iteration's time goes
+
+Two phases take turns, since each needs all of the other's output:
+
+| Phase | Seconds | Limited by |
+|---|---|---|
+| The pass over the state | 1.7 | The disk |
+| Convolving the planes | 0.85 | The cores |

@@ -20,6 +20,25 @@ Seconds on virtual machines of 32 AMD EPYC cores (Zen 3, AVX2), three rounds in 
 
 The runs of 41.6 and 54.0 s waited 5.6 and 10.3 s to write the volume. We take that for the disk's limit after the saves, but did not show it. No processor with AVX512-FP16 was at hand.
 
+### At the release
+
+The same kind of machine, just before `636b00e9` added four exact steps to the default.
+
+| Job | 0.5.0 | Default | Ratio | `--no-cache` | Ratio |
+|---|---|---|---|---|---|
+| 1024²×256 | 44.6, 49.6, 51.3 | 32.0, 31.8, 33.0 | 1.55 | 36.3, 36.6, 38.1 | 1.14 |
+| The demo's | 25.2, 23.1, 24.6 | 14.0, 14.1, 13.9 | 1.75 | 14.9, 15.5, 15.3 | 1.09 |
+| 384²×64, six runs | 4.35 to 4.67 | 3.92 to 4.05 | 1.12 | 3.91 to 4.08 | 1.01 |
+| The thin slab, one run | Not run again | 78.0 | 2.8, from the table above | 94.8 | 1.21 |
+
+Two of 0.5.0's runs waited 8 and 11 s to write, and without that the first ratio is 1.3. The 1024²×256 iterations are at 78% of the limits below, and the same three aims are missed.
+On another such machine, the first version took 143, 134 and 144 s, in turn with 33.1, 34.0 and 41.4 by default, and 38.7, 38.8 and 54.5 with `--no-cache`.
+
+After that commit, three rounds at 1024²×256 gave 64.7, 35.0 and 33.7 s by default, and 64.3, 55.0 and 38.5 with `--no-cache`. The host was busy: the cores waited for it
+for 2,069, 693 and 55 s. At 384²×64 they gave 4.3 to 7.3 s and 4.4 to 4.7, which says nothing of so small a gain.
+
+Offloaded, 512²×128 on four cores took 103 s. On another machine three runs were cut off at 130 s, and one of 0.5.0 took 128. So a gain there is not shown.
+
 ## What stops them
 
 Milliseconds of a mean iteration in the median run. Memory moves 120 GB/s. A convolution whose work array never leaves the cache takes [17.5 ns a pixel](the-convolution.md) with all cores busy.
