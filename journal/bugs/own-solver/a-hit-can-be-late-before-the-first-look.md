@@ -76,3 +76,5 @@ So the scheduler alone makes any function late, in proportion to the microsecond
 | The host stopping the machine | No stop of over 5 ms in 80 s of running, at that hour |
 
 None of these reproduced a late hit without a wait for a core, so those four seeds stay unexplained. `test_a_lookup_that_loses_its_core_as_it_returns_is_a_miss` is expected to fail.
+
+The recorder now keeps each late hit's story. In [seed 168 of a later campaign](../../decisions/failures/what-failures-cost-now.md#all-548-seeds), the lookup itself took 0.6 of 22 ms, and the thread was charged over 5 ms of work before it had entered the cache.

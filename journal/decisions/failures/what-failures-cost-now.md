@@ -51,9 +51,31 @@ Four cores ran 158 of the 548 seeds, on three builds, with every new kind of fau
 |---|---|---|
 | 485, 486 | "No needless rollback" | The new check counted the preview's own first epoch |
 | 107 | The scenario outran its job | Hits began in iteration 52, which left its last fault too few. Such scenarios now have 100 iterations |
-| 110 | A right hit came after 33.4 ms | 27.0 ms were a wait for a core, on overloaded cores. The other 6.4 exceed the check's 6, and we don't know why. A second run passed |
+| 110 | A right hit came after 33.4 ms | 27.0 ms were a wait for a core, on overloaded cores. The other 6.4 exceed the check's 6. That run recorded no more, but it looks like seed 168 below. Four later runs passed |
 
 Writing these faults showed that a crash during a suspension was recorded as planned. The job now forms a team first, which records the crash.
+
+### All 548 seeds
+
+They ran on 38d3f696, on 8 to 14 cores of a machine whose load was about six times its cores. A seed takes about a core-minute, so the campaign is bound by cores and not by waiting.
+There were 1,428 faults, 22,559 commits, 1,091 resumes and 1,453,020 lookups with 567,933 hits. No save was lost and no hit was wrong.
+The 256 `--no-cache` volumes equalled the undisturbed ones, and 291 cached ones were within 5.4 millionths. Two seeds failed:
+
+| Seed | Failure | Cause |
+|---|---|---|
+| 344 | A sound node was dropped after its link had been silent for 12 s, and four iterations were repeated | [The pause was counted in the next iteration](../iteration/slow-machines.md#links-and-work-judged-apart). Fixed since |
+| 168 | A right hit came after 22.0 ms | The lookup took 0.6 ms. The other 21.4 passed before its first look at the clock, in a few bytecodes of the recorder. The kernel counted at least 5.4 of them as the thread's work, which the check never excuses. It charges interrupts that way, and perhaps stalls of the host. The check is unchanged |
+
+On 8e12eead, with that fix, a second run of 33 seeds passed: these two, all with a silent or bad link, and 55, 110, 129 and 411. The other seeds did not run on the few small changes between those commits.
+
+About 200 runs on earlier builds had found four more failures:
+
+| Seed | Failure | Cause |
+|---|---|---|
+| 492 | `jobs finish` announced 33 iterations, and the job made 34 | [A large team looked drained](../job/steering.md#where-the-length-lives). Fixed |
+| 55 | A right hit came after 18.3 ms, of which 10.6 were a wait for a core before the first look | Not recorded. Late hits now tell their story |
+| 239 | "No hang" | One wait of the rig spanned two queued jobs. It now takes them as they end |
+| 125 | The scenario outran its job | Hits begin after about 50 iterations, so every scenario that waits for them now has 100. And a job that saves in every other iteration no longer has any, so ten such seeds save every third or fourth. Entries are thus no longer damaged beside such frequent saves |
 
 ## The soak
 
