@@ -19,7 +19,7 @@ What do three pairs in turn and `--no-cache` take, and is the end really slower 
 
 ## The answers
 
-`docs/performance/machines.md` lists every run. The 16 machines ran 7e132ed5, and the 64 ran bbe1c515. The rule's later changes leave a tilted job of 80 iterations as it was.
+[Every run](#every-run) is listed at the end. The 16 machines ran 7e132ed5, and the 64 ran bbe1c515. The rule's later changes leave a tilted job of 80 iterations as it was.
 
 | Target | Result | The limit |
 |---|---|---|
@@ -129,3 +129,71 @@ It finished, at 2a349208; `docs/performance/machines.md` has the runs. They are 
 The slab had not predicted that the cube would widen. That took 12 s, its saves then took up to 39 s each, and an iteration sent 4.8 GB on average, against 3.2 to 3.6 in 3bf9bc0's last epochs. Had the offloaded job kept its narrow pace, it would have met the target.
 The limit on a narrow state's range mends [a wrong answer](../../bugs/reuse/small-markers-in-a-narrow-state.md), so we did not raise it without measuring drift at this size. Smaller chips didn't reproduce the widening.
 The command's survey of the generated views also took 18 s against 8. Neither has had a real attempt yet.
+
+## Every run
+
+The machines had 4 cores and 16 GiB, and the job was the 2048²×512 slab from file to volume, unless a table says otherwise.
+
+### Against version 0.3.0
+
+The two versions ran in turn on the same machines. A run with a star left slow machines behind.
+
+| Machines | 0.4.0 | 0.3.0 | Gain of the median | A usual iteration | GB sent, without saves |
+|---|---|---|---|---|---|
+| 16 | 134\*, 96, 108 | 122, 114, 120 | 1.11 | 0.67–0.89 | 128 |
+| 16 with `--memory 2G` | 204, 272 | 300, 373 | 1.41 | 1.6–2.1 | 133 |
+| 64 | 63, 79\*, 77 | 87, 85, 92\* | 1.14 | 0.35–0.48 | 145 |
+
+Undisturbed runs had 65% of hits. With `--memory 2G` a worker's peak was 1.83 GiB, against 6.6 without.
+Those runs kept one copy of the offloaded total of the results. Later versions write two.
+
+### What the cache gives
+
+One run each, but the last row has the medians from above.
+
+| | Seconds on 16 | GB sent | Seconds on 64 |
+|---|---|---|---|
+| `--no-cache` | 773 | 2,739 | 417 |
+| Rounding without hits, in a copy whose planner misses every plane | 209 | 252 | |
+| The default | 108 | 128 | 77 |
+
+So on these links rounding gives 3.7 times, and hits 1.9 times more. Faster links would gain less.
+
+On 16 machines the first cached volume was 0.06% from the exact one, and 0.4.0's others were within 0.08% of that first.
+On 64, every volume, the exact one too, was within 0.23% of one from 0.3.0. Distances are estimated from random sums over all voxels, as in `benchmarks/drift_in_place.py`.
+
+### What limits the job
+
+- **The links and the slowest machine.** The leader spends 60 to 80% of its iterations waiting for planes and for the sums over all nodes.
+- **Saves** are nearly half of the bytes on a node's link, with 16 machines.
+- **The command's machine.** On 64, an undisturbed job spends 30 s outside its iterations. Writing the volume to that one disk takes 8 to 12 s.
+
+### A lost node, and new ones
+
+`separate_machines.sh` has `doomed` and `late` nodes for these cases. Each figure is one run, and a star marks one that left a slow machine behind.
+
+| Case | Machines | Seconds | Without it | Ratio |
+|---|---|---|---|---|
+| A node is killed at iteration 40, and the job goes back to 21. 1280²×320 with `--memory 600M` | 16 of one core | 170 | 142, 137 | 1.22 times as long |
+| The same near iteration 35, back to 20. 2048²×512 with `--memory 2G` | 16 of four cores | 286 | 204, 272 | Too noisy to tell |
+| The team doubles at iteration 12 of 300. 1536²×384 | 16 to 32, of one core | 296 | 407 | 1.37 times as fast |
+| The same at iteration 4 of 240 | 8 to 16, of four cores | 164\* | 168\* | 1.03 |
+
+The first row's undisturbed jobs shared the command's machine with another job, which may flatter its ratio. The runs with four cores came before 0.4.0's stricter rule for dropping machines.
+None of the five jobs with one core dropped any. Each volume was within 0.07% of the undisturbed one.
+
+A kill costs about 12 s and the iterations since the last save, which were up to 28 in the first row's jobs.
+Doubling repeats no iteration, but takes about 20 s. Iterations then ran 1.66 times as fast with one core a machine, and 1.26 times with four.
+
+### The 2048³ job
+
+`benchmarks/separate_machines.sh job` on 64 machines of 4 cores, and one of 4 for the command. The nodes generate the frames and keep the volume, so no one file is read or written.
+There was one run each, in turn, and the seconds are from its report.
+
+| Memory | 0.4.0 | 0.3.0 | GB sent | A worker's peak, GiB |
+|---|---|---|---|---|
+| Ample | 224 | 213\* | 383 | 7.4 |
+| `--memory 2G` | 516 | 910\* | 395 | 1.9 |
+
+From iteration 24 this chip's state had 0.4.0's 14 bytes a voxel, so it sends about 1.4 times 0.3.0's bytes for each iteration. Both runs had 63% of hits.
+Their volumes are 0.05% apart, and the first is 0.17% from 0.3.0's. The exact solve was not run.

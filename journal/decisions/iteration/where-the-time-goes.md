@@ -200,3 +200,29 @@ Version 0.5.0 had reached iteration 70 after about 310 s on those machines, when
 ## The release
 
 **The question:** what does 0.6.0 take for the slab and the cube on real machines, in memory and offloaded, beside 0.5.0 and its own `--no-cache`? Are the volumes right?
+
+[The manual](../../../docs/performance/machines.md) lists the runs. Those of the slab on 16 machines are of 38d3f696, like the cube's of 275 and 635 s and the slab's of 139 s on 64. The other runs on 64 are of f432d1ca, whose set-up rounded more coarsely.
+An earlier build, 282395f5, took 223 s for another chip on the same 16 machines, and 596 s under `--memory 2G`. Those two volumes were 0.0007% apart.
+
+The volumes are right. Over boxes of 4³ voxels, the slab's largest change from the exact volume was 5 millionths of its dense parts, against 26 in 0.5.0. **Every goal in seconds is missed:**
+
+| Goal | Measured | Outside the iterations | The median iteration | The limit |
+|---|---|---|---|---|
+| The slab on 16: 100 s | 223, 248, 257 | 49, in the slowest | 2.3 there | 87 s for FFTs, TV, screening and the disk alone, as above |
+| The slab on 64: 55 s | 139, 169 | 53, 74 | 0.87, 1.01 | The command's machine. Its screening and its one disk took 30 and 50 s, and the nodes' FFTs and TV add 15 by count |
+| The cube on 64: 150 s | 275, 305 | 39, 82 | 2.7, 2.4 | A node has the same voxels as in the slab on 16, so the same 62 s of FFTs and TV, and 39 s of ends. In the quicker run the leader waited 133 s in the sums for slower machines |
+| The cube under `--memory 2G`: 300 s | 635 | 71 | 6.4 | The disk. In the offloaded slab a node moved 7 GB an iteration. At 1.7 GB/s, 80 of those take 330 s |
+
+The 82 s include the loss of three slow machines. The cube is 3.7 and 3.3 times as fast as its `--no-cache` run of 1,017 s, which is the first time that the two were compared at that size.
+
+**Offloading is slower than it was.** Version 0.4.0 took 516 s for that cube on other machines, with 63% of hits and a narrower state, which could spoil faint features. In the offloaded slab, a node's disk moved 1.3 GB/s, and its cores were idle for half of the time.
+The planes' phase took 3 s in place of 0.85. There each node reads its kernels and what it owes from its disk, and the planes travel in small groups, each of which waits for the slowest machine. One whose host took a third of its time was idle for only 23%.
+We did not try larger groups, which would take memory from the state.
+
+**The plan was too tight there.** The largest of the 64 workers reached 2.03 GiB under a limit of 2, which is meant to cover its node's other processes too. The slab's reached 1.91. We have not found which buffer the plan misses.
+
+### One machine
+
+c47a9dfd and 0.5.0 in turn, three runs each, on 32 Zen 3 cores. [The manual](../../../docs/performance/README.md#one-machine) has the first's times. Version 0.5.0 took 48.6 to 56.9 s for 1024²×256, 24.6 to 30.5 for the demo's scan, and 4.5 to 5.0 for 384²×64.
+So the medians gain 1.49, 1.74 and 1.12 times. The host was quiet only in the third round, where 1024²×256 took 33.3 s against 38.9 with `--no-cache`, or 1.17 times.
+Before 636b00e9 added four exact steps, it had taken 31.8 to 33.0 s against 36.3 to 38.1, on a quiet host. The demo's scan took 13.9 to 14.1 against 14.9 to 15.5, and 384²×64 took 3.9 to 4.1 either way.
