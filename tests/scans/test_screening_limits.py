@@ -66,6 +66,13 @@ def even_light_in_every_dark(path):
     return offset(write_exchange(path, made), truth)
 
 
+def dummy_dark_of_ones(path):
+    made, truth = wide_scan(360)
+    made.frames, made.flats = made.frames + OPEN // 10, made.flats + OPEN // 10
+    made.darks = np.ones_like(made.darks[:1])
+    return offset(write_exchange(path, made), truth)
+
+
 def steadily_weaker_beam(path):
     return offset(write_exchange(path, scan_with(np.full(COUNT, 0.96))), TRUTH)
 
@@ -85,6 +92,7 @@ SAME_FRAMES = pytest.mark.xfail(
         transmission_given_as_attenuation,
         scaled_counts_of_an_even_beam,
         even_light_in_every_dark,
+        dummy_dark_of_ones,
         steadily_weaker_beam,
     ],
 )

@@ -26,6 +26,7 @@ Each has real agents, commands and a registry (a folder or etcd), in namespaces 
 ## The promises, and what became of them
 
 These are the counts on 39d9f3ef: 254 faults, 5,745 reports and 68 recoveries. No scenario failed.
+After the last change to the source, the record was made again on a29ecb25: 85 scenarios and 246 faults, and none failed. Of its 36,900 lookups, 8 were misses of 6 to 7.4 ms, beyond their waits for a core.
 
 | Promise | Tried | Result |
 |---|---|---|

@@ -64,6 +64,7 @@ The trials' allowance of 3.5% and the nodes' own time make up most of the rest. 
 
 With a core for each, 64 clients on 16 machines ran 30,000 lookups an iteration while one cache process was killed and one paused. Nothing was wrong or late, and the speed was 1.00 with 22% of hits.
 That was before results followed in the background. Afterwards 16 such clients ran at 1.17, with 49%.
+But the 64 then took 124 s against 105, in one run with the same faults and 53% of hits. The slowest client's processor time fell 1.21 times, and one call spent 1.1 s in the cache. Equal jobs differ by a third on those hosts, so we don't know whether the cache or the hosts lost that time.
 
 Six clients that burst on one shard got 89.6% of real answers within 5 ms on these three cores, and none was wrong. Among 100 nodes, 99.9% of another's results were found.
 Over 2.4 million inserts memory stayed flat, but the longest put took 46 ms of CPU, where an earlier run on a quiet machine had 8 ms. The cause was not looked for.
