@@ -20,7 +20,8 @@ from benchmarks.reuse.one_node import one_node
 from benchmarks.reuse.scan_families import FAINT_FAMILIES, draw
 from benchmarks.reuse.trials import Case, Outcome, Trial, on_each_core
 from nearhit.engine.error_limits import default_tolerance
-from nearhit.engine.payoff import Route, chosen
+from nearhit.engine.form import Form
+from nearhit.engine.payoff import choose_form
 from nearhit.scans.volumes.drift import CONTRAST_LIMIT
 
 _THICKNESSES = (0.075, 0.1, 0.15)  # of the grid's width
@@ -34,12 +35,13 @@ def case_of(family: str, grid: int, seed: int) -> Case:
 
 def in_process(case: Case) -> list[Outcome]:
     trial, outcomes = Trial(case), []
-    asked = trial.problem(default_tolerance(case.iterations))
-    for route in Route.NEAR, Route.LINKS:
-        problem = chosen(asked, trial.survey, is_asked_for=False, route=route)
+    asked = trial.problem(default_tolerance(case.iterations), auto=True)
+    for fastest in Form.INCREMENTS, Form.LEDGERS:
         volume, hits = trial.exact, 0.0
-        if problem.tolerance is not None:
-            with one_node(problem, trial.survey, trial.data_term, route is Route.LINKS) as engine:
+        if choose_form(asked, trial.survey, fastest) is not Form.EXACT:
+            is_near = fastest is Form.INCREMENTS
+            problem = trial.problem(asked.tolerance, auto=is_near)
+            with one_node(problem, trial.survey, trial.data_term, not is_near) as engine:
                 hits, volume = engine.run().hit_rate, trial.output(engine.backend.volumes[0])
         outcomes.append(trial.judge(volume, hits, seconds=0))
     return outcomes

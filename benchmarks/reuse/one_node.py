@@ -10,9 +10,9 @@ import numpy as np
 import xxhash
 
 from nearhit.backends.cpu.backend import CpuBackend
-from nearhit.backends.host.arrays import Form
 from nearhit.backends.host.hardware import Hardware
 from nearhit.engine.budget import Budget
+from nearhit.engine.form import Form
 from nearhit.engine.iteration import Engine
 from nearhit.engine.problem import Problem
 from nearhit.engine.store import BandStore
@@ -38,8 +38,9 @@ def on_mesh(
 
 
 def budget_of(problem: Problem, nodes: int, cores: int, memory: int | None = None) -> Budget:
-    form = Form.EXACT if problem.tolerance is None else Form.LEDGERS
-    form = Form.INCREMENTS if memory and problem.cache_must_pay else form
+    """A cache that must pay takes increments, whether or not a user's job would."""
+    form = Form.INCREMENTS if problem.cache_must_pay else Form.LEDGERS
+    form = Form.EXACT if problem.tolerance is None else form
     needs = MemoryNeeds.of(problem.geometry, nodes, cores, len(problem.tv_weights), form)
     return needs.budget(memory or 4 * needs.useful_memory, "memory")
 
@@ -64,7 +65,7 @@ def one_node(
     mesh, budget = Mesh(0, ["one"]), budget_of(problem, 1, cores, memory)
     if banded:
         thick = {"window": 1 << 24, "band_rows": 64, "stack_block": 1 << 30, "streams": 0}
-        budget = replace(budget, **thick, stack=1 << 40, is_incremental=problem.cache_must_pay)
+        budget = replace(budget, **thick, stack=1 << 40, form=budget.form.on_disk)
     with ExitStack() as stack:
         stack.callback(mesh.end, "done")
         engine = stack.enter_context(on_mesh(mesh, hardware, problem, survey, data_term, budget))

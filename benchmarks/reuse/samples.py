@@ -38,6 +38,7 @@ class Case:
     slices: int = 0
     voxels: bool = False  # whether it is projected from voxels, and not by tracing rays
     blur: float = 0.0  # of a scintillator, in pixels
+    axis: float = 0.5  # in detector widths
     iterations: int = 80
     nonnegative: bool = True
     seed: int = 0
@@ -202,8 +203,36 @@ def _wall(case: Case, disc: phantoms.Phantom) -> phantoms.Phantom:
     return replace(disc, shapes=shapes, faint=np.empty((0, 4)))
 
 
+def _pins(case: Case, disc: phantoms.Phantom) -> phantoms.Phantom:
+    """A plain plate with upright wires, which are `bright`, and crowd its middle `contrast`."""
+    rng, plate = np.random.default_rng([case.seed, 11]), disc.shapes[:1]
+    reach, radius = 0.65 * min(disc.radius, case.size / 2), case.marker_radius * case.size
+    centres = np.c_[rng.uniform(-1, 1, (case.markers, 2)), np.zeros(case.markers)]
+    half = [radius, radius, disc.thickness / 2]
+    kind, density = projector.Kind.CYLINDER, case.bright * plate[0, projector.DENSITY]
+    pins = projector.shapes(kind, case.contrast * reach * centres, half, density)
+    return _thinned(disc, np.concatenate([plate, pins]), 4 * radius * density)
+
+
+def _specks(case: Case, disc: phantoms.Phantom) -> phantoms.Phantom:
+    """The same with tiny grains."""
+    rng, plate = np.random.default_rng([case.seed, 12]), disc.shapes[:1]
+    reach, radius = 0.65 * min(disc.radius, case.size / 2), case.marker_radius * case.size
+    extent = [case.contrast * reach, case.contrast * reach, 0.4 * disc.thickness]
+    centres = rng.uniform(-1, 1, (case.markers, 3)) * extent
+    density = case.bright * plate[0, projector.DENSITY]
+    grains = projector.shapes(projector.Kind.ELLIPSOID, centres, radius, density)
+    return _thinned(disc, np.concatenate([plate, grains]), 4 * radius * density)
+
+
+def _thinned(disc: phantoms.Phantom, shapes: np.ndarray, deepest: float) -> phantoms.Phantom:
+    """Until the beam gets through the `deepest` shade."""
+    shapes[:, projector.DENSITY] *= min(_MARKERS_ATTENUATION / deepest, 1.0)
+    return replace(disc, shapes=shapes, faint=np.empty((0, 4)))
+
+
 _OWN_FEATURES = {"beads": _beads, "halves": _halves, "pocket": _pocket, "wires": _wires}
-_OWN_FEATURES |= {"well": _well, "wall": _wall}
+_OWN_FEATURES |= {"well": _well, "wall": _wall, "pins": _pins, "specks": _specks}
 _OWN_FEATURES |= dict.fromkeys(HIDDEN_SAMPLES, _hidden)
 
 
@@ -254,6 +283,7 @@ def simulator_of(case: Case) -> Simulator:
         slices=case.slices,
         seed=case.seed,
         detector_blur=case.blur,
+        axis=None if case.axis == 0.5 else case.axis * case.size,
     )
     if case.phantom == "head":
         return Simulator(simulation, _head(case.size))

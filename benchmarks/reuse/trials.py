@@ -18,6 +18,7 @@ from benchmarks.reuse.samples import Case, simulator_of
 from benchmarks.reuse.staged import Compute, PlaneStage, use_stages
 from benchmarks.truth import Case as PreparedScan
 from nearhit.backends.alone import engine_alone
+from nearhit.backends.host.levelling import fit_levels
 from nearhit.cache.policy.gates import DEFAULT_TOLERANCE
 from nearhit.cache.split.group import Alone
 from nearhit.engine.error_limits import default_tolerance
@@ -98,8 +99,14 @@ class Trial:
         return solves_operator(self.geometry)
 
     def output(self, volume: np.ndarray) -> np.ndarray:
-        crop = self.geometry.crop
-        return volume[crop, :, crop].swapaxes(0, 1).copy()
+        """What a user gets of a solved volume: cropped, and with its levels fitted."""
+        g, problem = self.geometry, self.problem(None)
+        with engine_alone(problem, self.survey, threads_of(self.pool)) as (_, backend):
+            backend.data_term[...], backend.volumes[0][...] = self.data_term, volume
+            levels = fit_levels(backend, problem, backend.volumes[0])
+        kept = g.crop, slice(g.rim, g.nz - g.rim), g.crop
+        volume = levels.added_to(volume[kept], *kept) if levels else volume[kept]
+        return volume.swapaxes(0, 1).copy()
 
     def solve(self, stage: PlaneStage | None, tv: float = 1.0) -> tuple[np.ndarray, float]:
         (volume,), seconds = self.solve_all([tv], [stage] if stage else [])

@@ -51,8 +51,7 @@ def worst_spots(case: Case, route: str) -> Worst:
     contrast = _CONTRAST * float(np.quantile(trial.exact, 0.99))
     volume, hits = solve_on_route(trial, route)
     local, background = local_change(volume, trial.exact), _contrasts(trial.exact)
-    risks = np.abs(_contrasts(volume - trial.exact)) * _is_plain(trial.truth.volume.swapaxes(0, 1))
-    risks /= np.maximum(np.abs(background) - contrast, contrast / 4)
+    risks = risks_in(volume, trial.exact, trial.truth.volume.swapaxes(0, 1))
     spots, features = _peaks(risks), np.zeros_like(trial.exact)
     for spot in spots:  # against the background, which leaves the least exact contrast
         features[_around(spot, _REACH)] = -np.copysign(contrast, background[spot]) * _FEATURE
@@ -62,6 +61,13 @@ def worst_spots(case: Case, route: str) -> Worst:
     changes /= np.maximum(np.abs(_contrasts(exact)), contrast / 4)
     measured = max((float(changes[spot]) for spot in spots), default=0.0)
     return Worst(hits, local, float(risks.max()), measured)
+
+
+def risks_in(volume: np.ndarray, exact: np.ndarray, truth: np.ndarray) -> np.ndarray:
+    """For each plain spot, the most by which these errors would change a feature's contrast."""
+    contrast = _CONTRAST * float(np.quantile(exact, 0.99))
+    least_left = np.maximum(np.abs(_contrasts(exact)) - contrast, contrast / 4)
+    return np.abs(_contrasts(volume - exact)) * _is_plain(truth) / least_left
 
 
 def _contrasts(volume: np.ndarray) -> np.ndarray:

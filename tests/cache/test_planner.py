@@ -94,6 +94,14 @@ def test_even_and_odd_planes_take_turns_and_a_hit_follows_only_a_lead(early, rou
     assert len(audits) > 10 and max(change for _, change in audits) < 0.02
 
 
+@pytest.mark.filterwarnings("error")
+def test_a_plane_that_the_operator_wipes_out_raises_no_warning():
+    planner = Planner(Gate(MAY_REST), 0.1, momentum, 1.0, Allowance(SIZE**0.5), True)
+    for iteration in 1, 2:
+        total = planner.measure(steady(iteration).astype("f4"), np.zeros((4, PLANES)))
+        assert len(planner.judge(total, iteration, False).missed) == PLANES
+
+
 def test_planes_that_are_not_rounded_go_past_their_entries_until_they_can_lead():
     found, _ = planned(steady, 0.1, False, rounds=False)
     turns = [each.plans[0].turn is not None for each in found.values()]

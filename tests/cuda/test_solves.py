@@ -10,12 +10,15 @@ import pytest
 from msgspec.structs import replace
 
 from benchmarks.reuse.trials import Case, Trial
+from nearhit.backends.cuda.exchanged import Exchanged
 from nearhit.backends.cuda.placement import full_room, least_room
 from nearhit.backends.errors import DeviceUnfit
-from nearhit.cache.local.codes import Damaged
+from nearhit.cache.local.codes import WHOLE, Codes, Damaged
 from nearhit.cache.turns.ungated import strict_turns
 from nearhit.engine.backend import Step
+from nearhit.engine.form import Form
 from nearhit.engine.iteration import Engine
+from nearhit.lamino.operators.planes import piece_width
 from nearhit.lamino.solver.momentum import momentum
 from tests.cuda.rig import AMPLE, on_card, on_nodes, opened, to_host
 from tests.recon.hooks import hit_early
@@ -31,9 +34,10 @@ def solve(room=AMPLE, nodes=1, way="shared", each=None, case=SMALL, **changes):
     """The volumes `[weight, y, z, x]`, and the leader's tally and placement."""
     trial = trial_of(case)
     problem = replace(trial.problem(), **changes)
+    form = Form.EXACT if problem.tolerance is None else Form.LEDGERS
 
     def node(team):
-        with opened(on_card(room), problem.geometry, team, way) as backend:
+        with opened(on_card(room), problem.geometry, team, way, form) as backend:
             engine = Engine(problem, trial.survey, backend, team)
             backend.data_term[...] = trial.data_term[backend.local.rows]
             tally = engine.run(lambda iteration: each and each(engine))
@@ -169,24 +173,39 @@ def test_the_cache_spares_the_bus_of_several_cards(stand_in):
 
 
 @pytest.mark.parametrize(
-    ("share", "one_host", "is_cached"),
-    [(1, True, True), (0.76, True, False), (0.76, False, True), (0, False, False)],
+    ("share", "form"), [(1, Form.LEDGERS), (0.76, Form.LEDGERS), (0, Form.EXACT)]
 )
-def test_entries_must_fit_the_card_or_between_machines_the_host(share, one_host, is_cached):
-    problem = replace(trial_of(SMALL).problem(), cache_must_pay=True)
-
+def test_entries_must_fit_the_card_or_the_host(share, form):
     def node(team):
-        with opened(on_card(room_for(share, 2)), problem.geometry, team, one_host=one_host) as own:
-            return own.suited(problem) == problem, "solved exactly" in own.notice
+        card, geometry = on_card(room_for(share, 2)), trial_of(SMALL).geometry
+        with opened(card, geometry, team, form=Form.LEDGERS) as own:
+            own.allocate(1)
+            return own.form, "solved exactly" in own.notice
 
-    assert on_nodes(2, node) == [(is_cached, not is_cached)] * 2
+    assert on_nodes(2, node) == [(form, form is Form.EXACT)] * 2
 
 
-@pytest.mark.parametrize("must_pay", [False, True], ids=["on", "auto"])
-def test_one_card_solves_exactly_unless_the_cache_is_asked_for(must_pay):
-    problem = replace(trial_of(SMALL).problem(), cache_must_pay=must_pay)
-    with opened(on_card(), problem.geometry) as backend:
-        assert (backend.suited(problem).tolerance is None) == must_pay
+def test_a_card_widens_its_codes_beside_dense_beads(monkeypatch):
+    answer, units = Exchanged._work, []
+    plans = {}
+
+    def note(self, plan, plane, source, target):
+        answer(self, plan, plane, source, target)
+        if plans and plan.bits < WHOLE:
+            g = self._geometry
+            unit = Codes(target[None], piece_width(g.n), plan.bits).peak(slice(None))
+            unit /= 2 ** (plan.bits - 1)
+            units.append(unit * g.n / (6**0.5 * plans["norm"] * plans["next"].errors[1, plane]))
+
+    def each(engine):
+        if engine.iteration >= 10:
+            norm = engine.backend.lipschitz * np.cos(engine.problem.geometry.tilt)
+            plans.update(next=engine.solves[0]._more, norm=norm)
+
+    monkeypatch.setattr(Exchanged, "_work", note)
+    pin = {"bright": 200, "markers": 1, "marker_radius": 0.01, "contrast": 0.5}
+    solve(case=Case("pins", 96, slices=12, dose=1e6, iterations=20, **pin), each=each)
+    assert 0.5 < max(units) < 8
 
 
 def flip_a_bit(rows):

@@ -11,7 +11,8 @@ from benchmarks.reuse.one_node import one_node
 from benchmarks.reuse.trials import Case, Trial, local_change
 from benchmarks.reuse.worst_spots import worst_spots
 from nearhit.engine.error_limits import CLOSING_ITERATIONS
-from nearhit.engine.payoff import ALWAYS_CACHE_VARIABLE, Route, chosen
+from nearhit.engine.form import Form
+from nearhit.engine.payoff import ALWAYS_CACHE_VARIABLE, choose_form
 from nearhit.engine.settling import MOST_TO_SETTLE
 from tests.engine.team import on_team
 
@@ -51,25 +52,40 @@ def test_a_resume_just_before_the_end_leaves_no_larger_error():
 @pytest.mark.parametrize(
     ("changes", "exact_on"),
     [
-        ({}, (Route.NEAR,)),
+        ({}, (Form.INCREMENTS,)),
         ({"tilt": 35}, ()),
-        ({"tilt": 35, "iterations": 36}, (Route.NEAR,)),
-        ({"tilt": 35, "tv": 0.3}, (Route.NEAR,)),
-        ({"bright": 60}, (Route.NEAR, Route.LINKS)),
-        ({"tilt": -55, "bright": 5}, (Route.NEAR, Route.LINKS)),
+        ({"tilt": 35, "iterations": 36}, (Form.INCREMENTS,)),
+        ({"tilt": 35, "tv": 0.3}, (Form.INCREMENTS,)),
+        ({"bright": 60}, (Form.INCREMENTS, Form.LEDGERS)),
+        ({"tilt": -55, "bright": 5}, (Form.INCREMENTS, Form.LEDGERS)),
         ({"bright": 30, "tilt": 20}, ()),
-        ({"bright": 300, "tilt": 20}, (Route.NEAR, Route.LINKS)),
+        ({"bright": 300, "tilt": 20}, (Form.INCREMENTS, Form.LEDGERS)),
     ],
 )
 def test_solves_whose_faint_features_rounding_moved_are_exact(changes, exact_on, monkeypatch):
     monkeypatch.delenv(ALWAYS_CACHE_VARIABLE, raising=False)
     case = Case("beads", 320, slices=64, angles=60, tilt=45, bright=20, contrast=0, dose=1.5e6)
     trial = Trial(replace(case, **changes))
-    for route in Route.NEAR, Route.LINKS:
-        is_exact = chosen(trial.problem(), trial.survey, False, route).tolerance is None
+    for route in Form.INCREMENTS, Form.LEDGERS:
+        is_exact = choose_form(trial.problem(auto=True), trial.survey, route) is Form.EXACT
         assert is_exact == (route in exact_on)
-    asked_for = chosen(trial.problem(), trial.survey, True, Route.LINKS)
-    assert (asked_for.tolerance is None) == (Route.LINKS in exact_on)
+    asked_for = choose_form(trial.problem(), trial.survey, Form.LEDGERS)
+    assert (asked_for is Form.EXACT) == (Form.LEDGERS in exact_on)
+
+
+@pytest.mark.parametrize("way", ["streamed", "offloaded and streamed"])
+def test_a_solve_that_is_lengthened_past_the_covered_iterations_ends_exactly(way, monkeypatch):
+    def each(engine, iteration):
+        owed[iteration] = engine.owes
+        if iteration == 5:
+            engine.set_length(30)
+
+    monkeypatch.setattr("nearhit.engine.iteration.MOST_ITERATIONS", 16)
+    trial, owed = Trial(Case("chip", 48, iterations=12)), {}
+    (volume,), tally = on_team(trial, way, 2, each)
+    exact = on_team(trial, way, 1, tolerance=None, iterations=30).volumes[0]
+    assert len(tally.hits) == 16 and len(tally.change) == 30 and owed[15] and not owed[16]
+    assert local_change(trial.output(volume), trial.output(exact)) < 5e-6
 
 
 def test_a_short_incremental_solve_keeps_faint_features_at_the_worst_spots():

@@ -5,7 +5,7 @@ import pytest
 from msgspec.structs import replace
 
 from benchmarks.reuse.one_node import one_node
-from benchmarks.reuse.trials import Case, Trial
+from benchmarks.reuse.trials import Case, Trial, local_change
 from benchmarks.reuse.worst_spots import worst_spots
 from nearhit.backends.cpu.misses import CodedMisses
 from nearhit.cache.local.codes import OWED, PIECE, WHOLE, kept_bytes
@@ -51,6 +51,21 @@ def test_two_steps_after_its_notice_a_solve_has_cleared_most_of_its_debt(banded,
     assert debts[24] < 0.4 * min(debts[22], debts[23])
 
 
+@pytest.mark.parametrize("way", ["streamed", "offloaded and streamed"])
+@pytest.mark.parametrize("told_after", [18, 19, 20])
+def test_a_solve_that_is_lengthened_at_its_end_drops_no_debts(way, told_after):
+    def each(engine, iteration):
+        if iteration == told_after:
+            solves, owed = engine.solves, engine.owes
+            engine.set_length(30)
+            assert engine.solves is solves or not owed
+
+    trial = Trial(Case("chip", 48, iterations=20))
+    (volume,), _ = on_team(trial, way, 2, each)
+    exact = on_team(trial, way, 1, tolerance=None, iterations=30).volumes[0]
+    assert local_change(trial.output(volume), trial.output(exact)) < 5e-6
+
+
 @pytest.mark.parametrize("way", ["shared", "streamed"])
 def test_a_solve_that_winds_down_has_repaid_its_hits(way, monkeypatch):
     hit_early(monkeypatch.setattr)
@@ -70,7 +85,6 @@ def test_a_solve_that_winds_down_has_repaid_its_hits(way, monkeypatch):
 def test_no_piece_beside_dense_beads_is_rounded_far_too_coarsely(route, monkeypatch):
     answer, units, forgets = CodedMisses._answer, [], route == "forgetful"
     banded = forgets or "offloaded" in route
-    monkeypatch.setattr("nearhit.engine.payoff.gains_from_increments", lambda *_: True)
 
     def note(self, plane, source, target, *others, **options):
         answer(self, plane, source, target, *others, **options)

@@ -15,7 +15,8 @@ from benchmarks.reuse.one_node import one_node
 from benchmarks.reuse.trials import Case, Trial
 from nearhit.engine.density import high_density
 from nearhit.engine.error_limits import gate
-from nearhit.engine.payoff import ALWAYS_CACHE_VARIABLE, Route, chosen
+from nearhit.engine.form import Form
+from nearhit.engine.payoff import ALWAYS_CACHE_VARIABLE, choose_form
 from nearhit.scans.volumes.drift import CONTRAST_LIMIT, SAMPLE_DRIFT_LIMIT, measure_drift
 from nearhit.team.alone import Alone
 from tests.engine.team import on_team
@@ -130,7 +131,7 @@ def test_a_very_noisy_scan_is_solved_exactly_since_its_default_tv_is_strong(monk
     trial = Trial(Case("tissue", 48, slices=24, iterations=1))
     for share, is_cached in (0.05, True), (0.6, False):
         survey = replace(trial.survey, noise=share * trial.survey.peak)
-        assert bool(chosen(trial.problem(), survey, True, Route.LINKS).tolerance) == is_cached
+        assert (choose_form(trial.problem(), survey, Form.LEDGERS) is Form.LEDGERS) == is_cached
 
 
 def test_the_high_density_is_the_volumes_99th_percentile_rounded_down():

@@ -47,11 +47,6 @@ def test_the_volume_is_the_same_on_any_number_of_nodes_and_beside_another_weight
     assert tally.hits == ["0" * trial().geometry.convolved_planes] * 80
 
 
-def test_planes_that_cross_links_are_rounded_instead():
-    _, tally = on_team(trial(), "streamed", cache_must_pay=True)
-    assert tally.bypassed == trial().geometry.convolved_planes and tally.near_misses
-
-
 def test_a_solve_goes_on_from_its_state_alone():
     volume, tally = solved(trial().data_term, lambda engine, i: i in (36, 37) and engine.stop())
     assert tally.bypassed == (EXACT_STEPS + 3) * trial().geometry.convolved_planes

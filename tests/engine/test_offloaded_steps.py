@@ -23,10 +23,9 @@ def trial():
 
 def as_one_machines_default(nodes, each=None, **budget):
     def changed(*arguments):
-        return replace(spent(*arguments), is_incremental=True, **budget)
+        return replace(spent(*arguments), **budget)
 
     with pytest.MonkeyPatch.context() as patch:
-        patch.setattr("nearhit.engine.payoff.gains_from_increments", lambda *_: True)
         patch.setattr("nearhit.engine.offloaded.COARSEST", 1e9)  # or so short a solve is exact
         patch.setattr(team, "spent", changed)
         patch.setattr("nearhit.backends.cpu.fista.MOST_KEPT", 100)

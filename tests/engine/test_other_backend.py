@@ -11,6 +11,7 @@ from benchmarks.reuse.trials import Case, Trial
 from nearhit.cache.keys.key import Sketch
 from nearhit.cache.turns.ledger import KeyLedger
 from nearhit.engine.backend import Measures, Sums
+from nearhit.engine.form import Form
 from nearhit.engine.iteration import Engine
 from nearhit.engine.phases import PhaseTimer
 from nearhit.lamino.solver.momentum import momentum
@@ -28,11 +29,11 @@ def nothing(*_, **__):
 
 
 class PlainBackend:
-    steps_on_host, steps_on_disk = True, False
+    steps_on_host = True
     allocate = prepare = release = nothing
 
-    def __init__(self, trial):
-        self.trial, self.timer = trial, PhaseTimer()
+    def __init__(self, trial, form):
+        self.trial, self.timer, self.form = trial, PhaseTimer(), form
         self.lipschitz = trial.operator.planes.lipschitz
 
     def sample(self, heights):
@@ -112,7 +113,7 @@ class InPlace(Exact):
 def test_it_reaches_the_cpus_volume_and_computes_only_the_misses(tolerance):
     trial = Trial(Case("particles", 64, iterations=50))
     problem = msgspec.structs.replace(trial.problem(), tolerance=tolerance)
-    backend = PlainBackend(trial)
+    backend = PlainBackend(trial, Form.LEDGERS if tolerance else Form.EXACT)
     tally = Engine(problem, trial.survey, backend, Alone()).run()
     assert distance(trial.output(backend.passes.x), trial.exact) < (0.005 if tolerance else 0.001)
     assert backend.passes.convolved == 49 * trial.geometry.convolved_planes - tally.hits_local

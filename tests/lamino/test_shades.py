@@ -84,8 +84,37 @@ def test_only_gaps_may_hide_a_body():
     assert not measure_shades(views(1, 20, 2e3)).hidden
 
 
+def wires(count, spread, plate):
+    rng, shadows = np.random.default_rng(0), np.tile(plate * BODY, (16, 1, 1))
+    for shadow in shadows:
+        shadow[20:-20] += 0.2 * np.bincount(128 + rng.integers(-spread, spread, count), None, 256)
+    return -np.log(rng.poisson(2e4 * np.exp(-shadows)) / 2e4).astype(np.float32)
+
+
+@pytest.mark.parametrize(("count", "spread"), [(60, 20), (200, 70)])
+def test_the_merged_shadows_of_wires_may_hide_any_body(count, spread):
+    shades = measure_shades(wires(count, spread, plate=0))
+    assert shades.hidden >= shades.faintest > 0
+
+
+def test_a_light_plate_is_found_around_a_small_solid_shadow():
+    pad = (abs(X) < 30) & (abs(Y) < 25)
+    assert measure_shades(views(0.002, photons=2e4) + pad).faintest < 0.002
+
+
+def test_a_beam_that_has_brightened_does_not_rule_a_body_out():
+    assert measure_shades(views(0, 20, 1e6) - 0.001).hidden > 0.0009
+
+
+def test_a_tiny_grain_keeps_its_shade_on_a_large_detector():
+    frames = np.full((4, 64, 1024), 0.1, np.float32)
+    frames[:, 10:12, 100:102] = 2
+    shades = measure_shades(frames)
+    assert shades.sharpest == 2 > 5 * shades.densest
+
+
 def test_the_smooth_noise_that_a_phase_filter_leaves_in_air_makes_no_gaps():
-    weak = views(photons=1e4) + 0.012 * (np.hypot(X / 60, Y / 30) < 1)
+    weak = views(photons=1e4) + 0.012 * (np.hypot(X / 75, Y / 35) < 1)
     shades = measure_shades(gaussian_filter(weak, (0, 4, 4)))
     assert not shades.hidden and shades.faintest > 0.05 * shades.densest
 

@@ -55,7 +55,7 @@ def spent(budget, way):
     if "offloaded" in way:
         on_disk = dict.fromkeys(["arrays", "kernels", "data", "stack", "snapshot"], 0)
         budget = replace(budget, window=1 << 20, band_rows=3, postponed=2, roomy=False, **on_disk)
-        budget = replace(budget, stack_block=1 << 15)
+        budget = replace(budget, stack_block=1 << 15, form=budget.form.on_disk)
     if "partly" in way:
         budget = replace(budget, arrays=1 << 30, rows_kept=7, joined_rows=6)
     return budget
@@ -129,7 +129,7 @@ def install(
                 _await_save(saving[0])
                 if on_disk:
                     _spoil(backend.store.pager, on_disk)
-                elif backend.steps_on_disk:  # its first row, which may be in memory
+                elif backend.store.is_on_disk:  # its first row, which may be in memory
                     self.solves[0].passes.remainders[0][0, 0, 0] ^= 1
                 else:
                     self.solves[0].passes.entries.gradient_rows[0, 0, 0] ^= 1

@@ -15,7 +15,6 @@ from nearhit.team import silence, tree
 from nearhit.team.groups import GROUPS_VARIABLE
 from nearhit.team.links import Outbox
 from nearhit.team.mesh import Mesh, MeshBroken
-from nearhit.team.moving import are_links_fast
 from nearhit.team.scatter import share_long
 from nearhit.team.window import GRANT_BYTES
 from nearhit.wire import calls
@@ -314,8 +313,3 @@ def test_a_late_handler_gets_every_message_even_of_the_same_tag():
         return got
 
     assert on_each_rank(2, task)[1] == [0, 1, 2]
-
-
-def test_every_node_judges_the_links_alike_by_their_rate_for_each_core():
-    assert on_each_rank(3, lambda mesh: are_links_fast(mesh, 10**6)) == [False] * 3
-    assert on_each_rank(3, lambda mesh: are_links_fast(mesh, 0)) == [True] * 3

@@ -7,7 +7,6 @@ from nearhit.arrays.instrument import Frames, axis_of
 from nearhit.checking import BadArgument, count, number
 from nearhit.checks.outline import ask_for_outline, check_outline
 from nearhit.engine.error_limits import check_tv_weights, tolerance_for
-from nearhit.engine.payoff import Route, chosen
 from nearhit.engine.problem import Problem
 from nearhit.engine.settling import MOST_TO_SETTLE
 from nearhit.errors import NearhitError
@@ -59,8 +58,10 @@ def make_problem(
     if sample_width is None:
         ask_for_outline(found, tilt)
     tolerance = None if mode == "off" else tolerance_for(tolerance, most)
-    problem = Problem(solved, (weight,), most, not allow_negative, tolerance, settles=settles)
-    return chosen(problem, found, mode == "on", Route.NEAR), found
+    problem = Problem(
+        solved, (weight,), most, not allow_negative, tolerance, mode == "auto", settles
+    )
+    return problem, found
 
 
 def _with_keywords(message: str) -> str:

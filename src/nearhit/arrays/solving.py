@@ -8,7 +8,6 @@ from pathlib import Path
 
 import numpy as np
 import psutil
-from msgspec.structs import replace
 from numpy.typing import ArrayLike
 
 from nearhit.arrays.geometry import Geometry
@@ -22,7 +21,6 @@ from nearhit.arrays.instrument import (
 )
 from nearhit.arrays.problem import make_problem
 from nearhit.backends.alone import engine_alone
-from nearhit.backends.host.arrays import Form
 from nearhit.backends.host.backend import HostBackend
 from nearhit.backends.host.data_term import DataTerm
 from nearhit.backends.host.levelling import fit_levels
@@ -30,13 +28,14 @@ from nearhit.backends.host.refill import Distrust
 from nearhit.blas import one_blas_thread
 from nearhit.checking import BadArgument, count, finite_array
 from nearhit.cluster.resources import machine_cores, machine_memory, parse_size, size_text
+from nearhit.engine.payoff import choose_form
 from nearhit.engine.problem import Problem
 from nearhit.engine.store import BandStore
 from nearhit.errors import NearhitError
 from nearhit.lamino import geometry as model
 from nearhit.lamino.solver.levels import Levels
 from nearhit.lamino.solver.placing import OnGrid, Place
-from nearhit.lamino.solver.survey import DEFAULT_TV_WEIGHT, DEFAULT_WEIGHTING
+from nearhit.lamino.solver.survey import DEFAULT_TV_WEIGHT, DEFAULT_WEIGHTING, Survey
 from nearhit.recon.job.memory import Instrument, MemoryNeeds, form_on_one_machine
 from nearhit.recon.job.options import Auto
 from nearhit.recon.job.volume_rows import Rows
@@ -110,7 +109,7 @@ def solve(
     instrument = Instrument(views.chain, bool(views.chain.moves), weighs_rays=weighs)
     starved = Distrust(np.ones(geometry.detector, bool), lambda _, frame: distrust(frame))
     start, cores = None if initial is None else _on_grid(problem.geometry, initial), machine_cores()
-    problem, store = _with_store(problem, instrument, cores, memory, work_dir)
+    store = _new_store(problem, survey, device, instrument, cores, memory, work_dir)
     with (
         one_blas_thread(),
         closing(store),
@@ -162,14 +161,16 @@ def _result(backend: HostBackend, levels: Levels | None) -> np.ndarray:
     return sink.volume
 
 
-def _with_store(
+def _new_store(
     problem: Problem,
+    survey: Survey,
+    device: str,
     instrument: Instrument,
     cores: int,
     memory: int | str | None,
     work_dir: str | os.PathLike[str] | None,
-) -> tuple[Problem, BandStore]:
-    """The problem is exact if the cache must pay, and lacks the memory for that."""
+) -> BandStore:
+    """Its budget carries the kind of solve."""
     g = problem.geometry
     if memory is None:
         unused = machine_memory() - psutil.Process().memory_info().rss
@@ -179,13 +180,8 @@ def _with_store(
         limit = parse_size(memory) if isinstance(memory, str) else count("memory", memory)
         whose = "`memory`"
     needs_in = partial(MemoryNeeds.of, g, 1, cores, 1, instrument=instrument)
-    form = Form.EXACT if problem.tolerance is None else Form.LEDGERS
-    if form is Form.LEDGERS and problem.cache_must_pay:
-        form = form_on_one_machine(needs_in, limit, is_limited=False)
-    problem, needs = (
-        replace(problem, tolerance=None) if form is Form.EXACT else problem,
-        needs_in(form),
-    )
+    fastest = form_on_one_machine(needs_in, limit, is_limited=False)
+    needs = needs_in(choose_form(problem, survey, fastest, device))
     budget = needs.budget(max(limit, 0), whose)
     if work_dir is None and budget.window:
         raise NearhitError(
@@ -193,4 +189,4 @@ def _with_store(
             f"{size_text(limit, is_room=True)}. Pass a folder on a local disk as work_dir, to keep "
             "the rest there, or bin the frames"
         )
-    return problem, BandStore(budget, Path(work_dir or ".").expanduser())
+    return BandStore(budget, Path(work_dir or ".").expanduser())

@@ -23,9 +23,9 @@ def engine_alone(
     store: BandStore | None = None,
     device: str = "cpu",
 ) -> Iterator[tuple[Engine, HostBackend]]:
-    """An engine and its backend, whose data term is still zero. By default all is in memory."""
+    """An engine and its backend, whose data term is still zero. By default it solves exactly."""
     if store is None:  # this one never opens a file or starts a thread
         store = BandStore(Budget.unlimited(cores), Path())
     new_backend = backend_for(device, team := Alone(), [""])
     with closing(new_backend(problem.geometry, team, store, Hardware([cores]))) as backend:
-        yield Engine(backend.suited(problem), survey, backend, team), backend
+        yield Engine(problem, survey, backend, team), backend

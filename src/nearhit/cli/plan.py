@@ -26,6 +26,7 @@ if TYPE_CHECKING:
     import numpy as np
 
 _MOST = 1 << 16
+_USUAL_ITERATIONS = 80
 
 
 def _from_recon(found: dict[str, Any]) -> dict[str, Any]:
@@ -91,7 +92,7 @@ def plan(
     count = _slices(slices, thickness, views)
     stripes = stripes or bool(source and source.remove_stripe_method != "none")
 
-    from nearhit.backends.host.arrays import Form
+    from nearhit.cache.policy.gates import DEFAULT_TOLERANCE
     from nearhit.cluster.resources import (
         default_nodes,
         machine_cores,
@@ -100,10 +101,20 @@ def plan(
         size_text,
     )
     from nearhit.engine.budget import ANY_ROOM
+    from nearhit.engine.form import Form
+    from nearhit.engine.payoff import choose_form
+    from nearhit.engine.problem import Problem
     from nearhit.jobs.queue.room import check_copies
     from nearhit.lamino.geometry import Geometry, default_slices, is_off_centre_arc, make_geometry
     from nearhit.lamino.solver.grid import blur_rim
-    from nearhit.lamino.solver.survey import Survey, choose_grid, wide_grid
+    from nearhit.lamino.solver.shades import Shades
+    from nearhit.lamino.solver.survey import (
+        DEFAULT_TV_WEIGHT,
+        DEFAULT_WEIGHTING,
+        Survey,
+        choose_grid,
+        wide_grid,
+    )
     from nearhit.lamino.solver.zoom import MOST_NODES, Region, plan_zoom
     from nearhit.recon.job.memory import Instrument, MemoryNeeds, form_on_one_machine
     from nearhit.recon.job.region_memory import needs_with_zoom
@@ -133,9 +144,9 @@ def plan(
         nz = default_slices(height, lamino_angle) if count is None else count
         nz += 2 * rim
         geometry = make_geometry(
-            angles, lamino_angle, height, width, axis, nz, grid=grid, roll_degrees=roll,
-            offset_scan=offset, far_side=fits and is_off_centre_arc(angles, width, axis),
-            blur=detector_blur / factor,
+            angles, lamino_angle, height, width, axis, nz, DEFAULT_WEIGHTING, grid,
+            roll_degrees=roll, offset_scan=offset, blur=detector_blur / factor,
+            far_side=fits and is_off_centre_arc(angles, width, axis),
         )  # fmt: skip
         if geometry.planes > _MOST:
             raise NearhitError(f"a tilt of {lamino_angle:g}° needs more than {_MOST} planes")
@@ -152,14 +163,17 @@ def plan(
         needs = dataclasses.replace(needs, is_warm=bool(initial))
         return geometry, needs.with_encryption() if may_span_machines else needs
 
-    middle, form = (
-        width / 2 if axis is None else axis,
-        Form.EXACT if mode == "off" else Form.LEDGERS,
-    )
-    if mode == "auto" and (nodes == 1 or not may_span_machines):
+    middle, fastest = width / 2 if axis is None else axis, Form.LEDGERS
+    if nodes == 1 or not may_span_machines:
         limit = parse_size(memory) if memory else ANY_ROOM
-        form = form_on_one_machine(lambda each: plan_for(middle, each)[1], limit, bool(memory))
-    geometry, needs = plan_for(middle, form)
+        fastest = form_on_one_machine(lambda each: plan_for(middle, each)[1], limit, bool(memory))
+    geometry, tolerance = plan_for(middle, fastest)[0], None if mode == "off" else DEFAULT_TOLERANCE
+    # Other settings, or an uneven sample, can only make the job exact.
+    usual = Problem(
+        geometry, (DEFAULT_TV_WEIGHT,), _USUAL_ITERATIONS, True, tolerance, mode == "auto"
+    )
+    even, zoom = Survey(None, 0, 1, shades=Shades(1, 1)), zoomed and plan_zoom(geometry, zoomed)
+    needs = plan_for(middle, form := choose_form(usual, even, fastest, device, bool(zoom)))[1]
     # `recon` may find the axis at the edge, and solve twice the width. A roll takes a small solve.
     axes = (width / 2, 0.0) if axis is None else (axis,)
     least = max(plan_for(each, form, rotation_axis_roll is None)[1].least_memory for each in axes)
@@ -169,7 +183,7 @@ def plan(
     if part:
         part.check(geometry)
         area = (part.x1 - part.x0) * (part.y1 - part.y0)
-    if zoomed and (zoom := plan_zoom(geometry, zoomed)):
+    if zoom:
         geometry = zoom.fine
     rows = [
         ("state", (needs.offloaded if budget.window else needs).state, "solver state"),
@@ -191,10 +205,7 @@ def plan(
         from nearhit.lamino.operators.planes import Planes
 
         operator, owned = Planes(geometry), -(-geometry.convolved_planes // nodes)
-        on_card = mode != "off" and (
-            nodes > 1 or cache == "on"
-        )  # one GPU solves exactly by default
-        room = full_room(operator, needs.rows, owned, tv_weights, on_card)
+        room = full_room(operator, needs.rows, owned, tv_weights, form is not Form.EXACT)
         rows.append(("gpu_memory", room, "GPU memory for full speed"))
         rows.append(("least_gpu_memory", least_room(operator, tv_weights), "least GPU memory"))
     output = tv_weights * 4 * area * (geometry.nz - 2 * rim)

@@ -13,6 +13,7 @@ import numpy as np
 from nearhit.cache.local.codes import Repayment
 from nearhit.cache.policy.rounding import WHOLE, Bits
 from nearhit.cache.turns.planner import Plan
+from nearhit.engine.form import Form
 from nearhit.engine.phases import PhaseTimer
 
 
@@ -183,18 +184,12 @@ class Backend(Protocol):
     timer: PhaseTimer
     steps_on_host: bool
     """Whether it steps the host's arrays, and not copies of them on a device."""
+    form: Form
+    """The kind of solve that it has room for, once it has allocated."""
 
     @property
     def lipschitz(self) -> float:
         """An estimate of the normal operator's norm."""
-
-    @property
-    def has_near_planes(self) -> bool:
-        """Whether they stay in one machine's memory, or its budget has no room to carry losses."""
-
-    @property
-    def steps_on_disk(self) -> bool:
-        """Whether it steps the host's arrays, and those are offloaded."""
 
     def allocate(self, solves: int) -> None:
         """Make the data term and so many states, all zero. It is called once, first."""
@@ -206,13 +201,13 @@ class Backend(Protocol):
         """The passes over the state with this number."""
 
     def incremental(self, solve: int, step: Step, stiff: int) -> IncrementalPasses:
-        """The same, if it `has_near_planes`. The first `stiff` planes keep single precision."""
+        """The same, for `INCREMENTS`. The first `stiff` planes keep single precision."""
 
-    def offloaded(self, solve: int, step: Step, may_forget: bool) -> OffloadedPasses:
-        """The same, if it `steps_on_disk`. Unless it `may_forget` its losses, it carries them."""
+    def offloaded(self, solve: int, step: Step) -> OffloadedPasses:
+        """The same, for `STEPS` or `CARRIED_STEPS`."""
 
     def cached(self, solve: int, step: Step) -> CachedPasses:
-        """The same, with new entries."""
+        """The same for `LEDGERS`, with new entries."""
 
     def release(self) -> None:
         """Free what the passes have shared, now that they are given up."""

@@ -3,6 +3,8 @@
 from dataclasses import dataclass
 from typing import NamedTuple
 
+from nearhit.engine.form import Form
+
 BATCH_BYTES = 4 << 20
 """How much of the scan one thread reads at a time, unless a frame is larger."""
 STREAMED_COPIES = 4.2
@@ -76,8 +78,8 @@ class Budget:
     """For its streamed planes."""
     has_trends: bool = True
     """Whether there is room for those of planes that cross links, unless the state is offloaded."""
-    is_incremental: bool = False
-    """Whether a cached solve has room for its gradient, but not for ledgers or remainders."""
+    form: Form = Form.EXACT
+    """The kind of solve that all this is planned for, and that the backend and the engine run."""
     snapshot: int = 0
     """For a save's copy of the state. Without it the solver waits for a write to its own disk."""
     roomy: bool = False
@@ -86,6 +88,6 @@ class Budget:
     """If this one is for a region: that of the coarse solve before it."""
 
     @classmethod
-    def unlimited(cls, cores: int) -> "Budget":
+    def unlimited(cls, cores: int, form: Form = Form.EXACT) -> "Budget":
         """Everything is in memory, and every phase uses every core."""
-        return cls(Threads(*[cores] * 5))
+        return cls(Threads(*[cores] * 5), form=form)

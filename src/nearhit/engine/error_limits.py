@@ -106,7 +106,7 @@ def allowance(problem: Problem, survey: Survey, tv_weight: float) -> Allowance:
     return Allowance(
         detail_for_rounding(problem, survey, tv_weight, 0.0),
         damping=_damping(tv_weight),
-        is_blind=not is_level(g) or _lacks_views(g),
+        is_blind=not is_level(g) or lacks_views(g),
     )
 
 
@@ -209,7 +209,7 @@ def _waves(geometry: Geometry) -> np.ndarray:
     return np.arange(geometry.convolved_planes) * geometry.nz / geometry.convolved_period
 
 
-def _lacks_views(geometry: Geometry) -> bool:
+def lacks_views(geometry: Geometry) -> bool:
     """Whether they are few, or don't face every way within half a turn."""
     are_few = len(geometry.angles) < min(_FEW_VIEWS * geometry.width, _ENOUGH_VIEWS)
     return are_few or not is_full_turn([2 * angle for angle in geometry.angles])

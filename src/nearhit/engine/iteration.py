@@ -8,10 +8,12 @@ from contextlib import contextmanager
 import numpy as np
 from msgspec.structs import replace
 
-from nearhit.engine import payoff, step_size
+from nearhit.engine import step_size
 from nearhit.engine.backend import Backend, Start, Step, Sums
+from nearhit.engine.coverage import MOST_ITERATIONS
 from nearhit.engine.error_limits import CLOSING_ITERATIONS, tolerance_for
 from nearhit.engine.exact import ExactSolve
+from nearhit.engine.form import Form
 from nearhit.engine.incremental import IncrementalSolve, stiff_planes
 from nearhit.engine.offloaded import OffloadedSolve
 from nearhit.engine.problem import Problem
@@ -109,8 +111,6 @@ class Engine:
         self.iteration, self.tally = iteration, tally
         if tally.length:
             self._replan(tally.length)
-        if tally.left_cache:
-            self.stop()
 
     def set_length(self, iterations: int) -> None:
         """Between two steps, go on as a solve of so many. With 0 it ends as soon as it can.
@@ -203,12 +203,17 @@ class Engine:
         """Not once its length has been set, by a user or by itself."""
         return self.problem.settles and not self.tally.length
 
+    @property
+    def _is_past_the_cache(self) -> bool:
+        """A solve that was lengthened beyond the covered iterations makes the others exactly."""
+        return bool(self.tally.length) and self.iteration - self.tally.discarded >= MOST_ITERATIONS
+
     def _replan(self, length: int) -> None:
         """The solves go on, since their debts would otherwise never be repaid.
 
-        Just before the old end they have planned no further step, and are made anew.
+        At the old end they owe nothing and have planned no further step, and so are made anew.
         """
-        if not self._is_judged or self.last_iteration - self.iteration < 2:
+        if not self._is_judged or self.is_done:
             self.stop()
         tolerance = self.problem.tolerance and tolerance_for(self.problem.tolerance, length)
         self.problem = replace(self.problem, iterations=length, tolerance=tolerance)
@@ -218,18 +223,14 @@ class Engine:
                 solve.replan(self.problem)
 
     def _new_solve(self, number: int) -> Solve:
-        """On planes that stay in memory, hits cost more than they save."""
         problem, backend, step = self.problem, self.backend, self._step_for(self._weights[number])
-        if problem.tolerance is not None and not self.tally.left_cache:
-            is_near = problem.cache_must_pay and backend.has_near_planes
-            pays = not is_near or payoff.gains_from_increments(problem, self._survey)
-            if pays and (backend.steps_on_disk or not is_near):
-                kind = OffloadedSolve if backend.steps_on_disk else CachedSolve
-                return kind(problem, self._survey, backend, self.team, number, step, self._clearing)
-            if pays:
-                passes = backend.incremental(number, step, stiff_planes(g := problem.geometry))
-                return IncrementalSolve(passes, g.convolved_planes, problem.iterations)
-        return ExactSolve(backend.exact(number, step))
+        if backend.form is Form.EXACT or self._is_past_the_cache:
+            return ExactSolve(backend.exact(number, step))
+        if backend.form is Form.INCREMENTS:
+            passes = backend.incremental(number, step, stiff_planes(g := problem.geometry))
+            return IncrementalSolve(passes, g.convolved_planes, problem.iterations)
+        kind = CachedSolve if backend.form is Form.LEDGERS else OffloadedSolve
+        return kind(problem, self._survey, backend, self.team, number, step, self._clearing)
 
     def _step_for(self, tv_weight: float) -> Step:
         problem, norm = self.problem, self.backend.lipschitz
@@ -239,7 +240,10 @@ class Engine:
     def _step(self, done: int) -> np.ndarray:
         """The one that follows `done` others. Returns this node's `Sums` for each solve."""
         self._prepare()
+        if self._is_past_the_cache and not all(isinstance(s, ExactSolve) for s in self.solves):
+            self.stop()
         self.make_solves()
+        self._clearing |= {self.length - 1, MOST_ITERATIONS - 1}  # it may be lengthened past either
         from_zero, shortening = not done and self._start is None, self.tally.shortening or 1.0
         if not (from_zero or self._is_judged):
             self._sum(np.zeros(0), done)
@@ -300,7 +304,7 @@ class Engine:
         return True
 
     def _prepare(self) -> None:
-        self.backend.prepare(cached=self.problem.tolerance is not None)
+        self.backend.prepare(cached=self.backend.form is not Form.EXACT)
 
     def _reset(self) -> None:
         self.stop()

@@ -25,8 +25,8 @@ from nearhit.cache.policy.rounding import (
 )
 from nearhit.cache.turns.allowance import Moment
 from nearhit.cache.turns.ledger import Momenta, repayment_of
-from nearhit.cache.turns.planner import WEAK_DAMPING, stepped_room
-from nearhit.engine import error_limits, payoff
+from nearhit.cache.turns.planner import stepped_room
+from nearhit.engine import error_limits
 from nearhit.engine.backend import Backend, Rounding, Step, Sums
 from nearhit.engine.density import high_density
 from nearhit.engine.incremental import EveryPlane, is_refresh
@@ -60,8 +60,7 @@ class OffloadedSolve(EveryPlane):
         clearing: Container[int],
     ) -> None:
         super().__init__((g := problem.geometry).convolved_planes)
-        may_forget = problem.cache_must_pay and payoff.gains_from_increments(problem, survey)
-        self.passes = backend.offloaded(number, step, may_forget)
+        self.passes = backend.offloaded(number, step)
         self._problem, self._survey, self._weight = problem, survey, problem.tv_weights[number]
         self._backend, self._team, self._clearing, self.owes = backend, team, clearing, False
         self._allowance = error_limits.allowance(problem, survey, self._weight)
@@ -131,8 +130,7 @@ class OffloadedSolve(EveryPlane):
         clears = passes.carries and at.iteration in self._clearing
         errors = allowance.errors(np.array([step]), at, step, clears)[:, 0]
         inputs, allowed = errors.tolist()
-        is_drifting = not passes.carries or allowance.damping < WEAK_DAMPING
-        is_due = is_drifting and is_refresh(at.iteration, self._problem.iterations)
+        is_due = not passes.carries and is_refresh(at.iteration, self._problem.iterations)
         if is_due or self._is_damaged or not errors.min() > 0:
             self._is_damaged = False
             return Rounding(Bits(WHOLE, WHOLE))

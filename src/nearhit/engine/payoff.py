@@ -1,19 +1,17 @@
-"""Whether a solve uses the cache: where that is unsafe, and where it doesn't pay.
+"""Which kind of solve runs: an approximate one only where that is covered by tests, and pays.
 
-The problem alone decides, and never a clock.
+The problem, its survey and the team decide, and never a clock.
 """
 
-import math
 import os
-from enum import Enum, auto
 
-from msgspec.structs import replace
-
-from nearhit.engine import error_limits
-from nearhit.engine.incremental import SHORT_SOLVE, stiff_planes
+from nearhit.engine.coverage import HALF_FLOATS, ROUNDING, first_outside, values_of
+from nearhit.engine.error_limits import is_level
+from nearhit.engine.form import Form
+from nearhit.engine.incremental import stiff_planes
 from nearhit.engine.problem import Problem
 from nearhit.lamino.geometry import Geometry
-from nearhit.lamino.solver.survey import DEFAULT_TV_WEIGHT, DEFAULT_WEIGHTING, Survey
+from nearhit.lamino.solver.survey import Survey
 
 ALWAYS_CACHE_VARIABLE = "NEARHIT_ALWAYS_CACHE"
 """For tests, whose small scans stand in for large ones."""
@@ -23,84 +21,36 @@ _LEAST_WIDTH_OVER_SOCKETS = 256
 _USUAL_SLICES = 64
 _MOST_STIFF = 0.5
 """The share of the planes in single precision, beyond which increments gain too little."""
-_LEAST_EVENNESS = 0.25
-"""As a share of the detail. Beside dense markers, even a last bit moves the lighter parts."""
-_MOST_RANGE, _MOST_RANGE_FOR_HALVES = 28.0, 14.0
-"""The densest shade over the faintest, beyond which any rounding or half floats lose too much.
-See `journal/bugs/reuse/half-floats-beside-dense-beads.md`."""
-_STEEP, _MOST_RANGE_IF_STEEP = math.radians(20.5), 12.0
-_STEEPEST, _STEEPEST_FOR_HALVES = math.radians(45.5), math.radians(35.5)
-"""A wide missing cone damps no error. See `steep-tilts-moved-faint-features.md` there."""
-_USUAL_ITERATIONS = 80  # a shorter solve closes its errors with exact steps
-_WEAKEST_TV = 0.1
-_STRONGEST_TV = 0.1
-"""Its weight times noise over peak. The default weight is that strong in a very noisy scan."""
 
 
-class Route(Enum):
-    """Where a cached solve's planes would go."""
+def choose_form(
+    problem: Problem,
+    survey: Survey,
+    fastest: Form,
+    device: str = "cpu",
+    is_approximate: bool = False,
+) -> Form:
+    """The `fastest` form is the one that the team's links and memory call for.
 
-    NEAR = auto()
-    """They stay in one machine's memory, or on its disk."""
-    LINKS = auto()
-    CRAMPED = auto()
-    """On one machine, the cache's own arrays would push the solve onto a disk or onto sockets."""
-
-
-def chosen(problem: Problem, survey: Survey, is_asked_for: bool, route: Route) -> Problem:
-    """The cached `problem` as it is to be solved, which may be exactly.
-
-    A cache that `is_asked_for` stays on where it doesn't pay, but not where it is unsafe.
+    A cache that the user asks for stays on where it doesn't pay, but not where it isn't covered.
+    A problem `is_approximate` if it is a region's, whose surroundings are solved coarsely.
     """
-    if problem.tolerance is None or os.environ.get(ALWAYS_CACHE_VARIABLE):
-        return problem
-    if is_too_sensitive(problem, survey) or not (is_asked_for or _may_pay(problem, survey, route)):
-        return replace(problem, tolerance=None)
-    return replace(problem, cache_must_pay=not is_asked_for)
+    if problem.tolerance is None or problem.direct:
+        return Form.EXACT
+    if os.environ.get(ALWAYS_CACHE_VARIABLE):
+        return Form.LEDGERS
+    g, values = problem.geometry, values_of(problem, survey, is_approximate)
+    if first_outside(ROUNDING, values):
+        return Form.EXACT
+    if not problem.cache_must_pay:
+        return Form.LEDGERS
+    if fastest is Form.LEDGERS and _is_large(g, _LEAST_WIDTH_OVER_SOCKETS) and not is_level(g):
+        return Form.LEDGERS
+    has_halves = fastest is Form.INCREMENTS and device == "cpu" and problem.tolerance > 0
+    pays = _is_large(g, _LEAST_WIDTH) and stiff_planes(g) <= _MOST_STIFF * g.convolved_planes
+    is_covered = not first_outside(HALF_FLOATS, values)
+    return Form.INCREMENTS if has_halves and pays and is_covered else Form.EXACT
 
 
-def is_too_sensitive(problem: Problem, survey: Survey) -> bool:
-    """Whether even a last bit can move the solve's faint features, so that no rounding is safe.
-
-    Strong TV flattens them and enlarges every error. Hardly any, or a low weighting, damps none.
-    See `journal/bugs/reuse/strong-tv-moves-faint-features.md`.
-    """
-    if is_too_steep_or_uneven(problem.geometry, survey):
-        return True
-    weights = problem.tv_weights
-    is_strong = max(weights) > DEFAULT_TV_WEIGHT
-    is_strong |= error_limits.tv_strength(survey, weights) > _STRONGEST_TV
-    return is_strong or min(weights) < _WEAKEST_TV or problem.geometry.weighting < DEFAULT_WEIGHTING
-
-
-def is_too_steep_or_uneven(geometry: Geometry, survey: Survey) -> bool:
-    """Whether the dense parts' errors could swamp the faint features of the rest."""
-    tilt, shades = abs(geometry.tilt), survey.shades
-    most_range = _MOST_RANGE_IF_STEEP if tilt > _STEEP else _MOST_RANGE
-    return tilt > _STEEPEST or shades.densest > most_range * shades.faintest
-
-
-def gains_from_increments(problem: Problem, survey: Survey) -> bool:
-    """Whether a solve whose planes stay in memory is incremental, rather than exact."""
-    g = problem.geometry
-    share = error_limits.share_of_detail(g, survey, _USUAL_ITERATIONS, DEFAULT_TV_WEIGHT)
-    is_thick = stiff_planes(g) <= _MOST_STIFF * g.convolved_planes
-    is_even = share >= _LEAST_EVENNESS
-    is_even &= survey.shades.densest <= _MOST_RANGE_FOR_HALVES * survey.shades.faintest
-    is_damped = abs(g.tilt) <= _STEEPEST_FOR_HALVES and not g.offset_scan
-    return is_thick and is_even and is_damped and bool(problem.tolerance)
-
-
-def _may_pay(problem: Problem, survey: Survey, route: Route) -> bool:
-    """Where planes cross sockets, rounding them pays even without hits."""
-    geometry, over_sockets = problem.geometry, route is Route.LINKS
-    if route is Route.CRAMPED:
-        return False
-    if error_limits.is_level(geometry):  # where even a last bit can spoil a light part's features
-        return False
-    width = _LEAST_WIDTH_OVER_SOCKETS if over_sockets else _LEAST_WIDTH
-    voxels = geometry.n**2 * geometry.nz
-    if geometry.n < width and voxels < width**2 * _USUAL_SLICES:
-        return False
-    errors_fade = problem.iterations >= SHORT_SOLVE and min(problem.tv_weights) >= DEFAULT_TV_WEIGHT
-    return over_sockets or (errors_fade and gains_from_increments(problem, survey))
+def _is_large(geometry: Geometry, width: int) -> bool:
+    return geometry.n >= width or geometry.n**2 * geometry.nz >= width**2 * _USUAL_SLICES

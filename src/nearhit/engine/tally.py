@@ -42,7 +42,7 @@ class Tally(msgspec.Struct):
     plans_errors: bool = False
     """Whether it has made errors that are planned to fade by its end, as any cached solve does."""
     left_cache: bool = False
-    """Whether an earlier release went on exactly, since the cache did not pay."""
+    """Whether an earlier release made some iterations exactly, since the cache did not pay."""
 
     @property
     def hit_rate(self) -> float:

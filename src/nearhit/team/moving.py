@@ -14,9 +14,6 @@ from nearhit.state.arrays import Array
 from nearhit.state.offload.pager import in_memory
 from nearhit.team.mesh import Mesh
 
-_PROBE_BYTES = 8 << 20
-_FAST_LINK = 300e6  # bytes a second, for each core
-
 Using = Callable[[list[np.ndarray]], AbstractContextManager[None]]
 """Brackets work on views that may lie on a disk."""
 
@@ -35,12 +32,6 @@ def link_rates(mesh: Mesh, size: int) -> np.ndarray:
 
     parallel_map(swap, sides, len(sides))
     return np.asarray(size / mesh.allreduce(seconds).max(0)[:-1])
-
-
-def are_links_fast(mesh: Mesh, cores: int) -> bool:
-    """Collective. Whether planes had better travel in twice the bytes, than take a quarter more of
-    the time of so many `cores`. See journal/decisions/iteration/stepped-codes.md."""
-    return bool(link_rates(mesh, _PROBE_BYTES).min() >= _FAST_LINK * cores)
 
 
 def move_rows(

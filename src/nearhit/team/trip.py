@@ -59,12 +59,12 @@ class Trip:
         self._plan = plan = Itinerary(self.call, {}, source, target or source, *packings, packers)
         for layer, owner in enumerate(owners.tolist()):
             plan.layers.setdefault(owner, []).append(layer)
-        self.own = plan.layers.get(mesh.rank, [])
-        self.sources = empty((len(self.own), *source.shape), source.dtype)
-        """Of this node's `own` layers, until all their rows have arrived."""
+        self._own = plan.layers.get(mesh.rank, [])
+        self._sources = empty((len(self._own), *source.shape), source.dtype)
+        """Of this node's own layers, until all their rows have arrived."""
         # Each is let go once it has begun. It may refer to this trip, which would never be freed.
-        self._tasks = [partial(work, layer) for layer in self.own]
-        self._awaited_rows, self._unworked = source.shape[0], len(self.own)
+        self._tasks = [partial(work, layer) for layer in self._own]
+        self._awaited_rows, self._unworked = source.shape[0], len(self._own)
         relayed = mesh.groups.should_relay(max(source.nbytes, plan.answered.nbytes) // mesh.size)
         self._is_direct = not relayed
         self._route: Route = (RelayedRoute if relayed else DirectRoute)(mesh, plan)
@@ -99,7 +99,7 @@ class Trip:
         def keep() -> None:
             if packing and kind == ROWS:
                 ranges = [slice(*ends) for ends in head_of(message).view("q").reshape(-1, 2)]
-                places = [whole[rows] for rows in ranges for whole in self.sources]
+                places = [whole[rows] for rows in ranges for whole in self._sources]
                 unpack_into(packing, message, places)
                 self._note_rows(ranges)
             elif packing and self._is_direct:
@@ -136,9 +136,9 @@ class Trip:
     def keep(self, arrivals: Arrivals) -> None:
         for rows, block in arrivals.rows:
             if isinstance(block, np.ndarray):
-                _fill(self.sources[:, rows], block)
+                _fill(self._sources[:, rows], block)
             else:
-                for whole, piece in zip(self.sources, block, strict=True):
+                for whole, piece in zip(self._sources, block, strict=True):
                     whole[rows] = piece
         for layer, piece in arrivals.answers:
             _fill(self._answers[layer], piece)
@@ -160,8 +160,8 @@ class Trip:
             if self._awaited_rows:
                 return
         tasks, self._tasks = self._tasks, []
-        sources, self.sources = self.sources, np.empty(0)  # so that they go with the last task
-        for task, whole, layer in zip(tasks, sources, self.own, strict=True):
+        sources, self._sources = self._sources, np.empty(0)  # so that they go with the last task
+        for task, whole, layer in zip(tasks, sources, self._own, strict=True):
             self._pool.submit(self._attempt, partial(self._answer, task, layer, whole))
 
     def _attempt(self, task: Callable[[], None]) -> None:

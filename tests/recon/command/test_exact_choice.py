@@ -28,7 +28,7 @@ def solve(folder, name="volume.h5", **options):
 
 
 def write(folder, size, **scan):
-    case = Case(size=size, slices=20, angles=32, markers=6, marker_radius=0.01, **scan)
+    case = Case(size=size, slices=20, markers=6, marker_radius=0.01, **{"angles": 32} | scan)
     write_scan(simulator_of(case), folder / "scan.h5")
 
 
@@ -74,13 +74,15 @@ def test_an_untilted_job_is_solved_exactly_even_over_sockets(memory, tmp_path):
         {"tv_weight": [1, 10], "memory": "1G", "cache": "on"},
         {"weighting": 0.25, "cache": "on"},
         {"tv_weight": 0, "cache": "on"},
+        {"detector_blur": 1, "cache": "on"},
     ],
     ids=str,
 )
 def test_a_job_that_a_last_bit_can_move_is_solved_exactly_even_with_the_cache_on(job, tmp_path):
     write(tmp_path, 320)
     run = solve(tmp_path, **job)
-    assert not run.cache and any("--tv-weight over 1" in notice for notice in run.notices)
+    option = "--" + next(iter(job)).replace("_", "-")
+    assert not run.cache and says_so(run) and any(option in notice for notice in run.notices)
 
 
 @pytest.mark.parametrize("over_sockets", [False, True])
@@ -117,7 +119,7 @@ def test_such_a_volume_is_labelled_as_exact(name, tmp_path):
 
 @pytest.mark.parametrize(
     ("scan", "memory"),
-    [({}, None), ({"dose": 100}, None), ({"bright": 5, "dose": 1e6}, "1G")],
+    [({}, None), ({"dose": 100, "angles": 96}, None), ({"bright": 5, "dose": 1e6}, "1G")],
     ids=["usual", "noisy", "light markers over sockets"],
 )
 def test_other_jobs_keep_the_cache(scan, memory, tmp_path, monkeypatch):

@@ -19,11 +19,13 @@ from tests.recon.jobs import distance, read, simulate, start_recon, wait_for
 from tests.recon.killed_commands import at_start
 
 ONLY_THE_SET_UP_IS_ROUNDED = """
-import pathlib, msgspec
-from nearhit.backends.host.backend import HostBackend
+import pathlib
+from nearhit.engine import iteration
 from nearhit.recon.worker.epoch import Epoch
 from nearhit.team.groups import Groups
-HostBackend.suited = lambda _, problem: msgspec.structs.replace(problem, tolerance=None)
+iteration.Engine._new_solve = lambda self, number: iteration.ExactSolve(
+    self.backend.exact(number, self._step_for(self._weights[number]))
+)
 if {}:
     from nearhit.team import groups
     groups.MOST_UNGROUPED, Groups.should_relay = 1, lambda *_: True
@@ -36,6 +38,33 @@ def counting(self, read=Epoch._read):
 
 Epoch._read = counting
 """
+
+
+LATE_NODES = """
+import time
+from nearhit.team.socket_exchange import SocketExchange
+
+def start(self, *arguments, start=SocketExchange.start, **options):
+    trip = start(self, *arguments, **options)
+    source = arguments[1].spans[self._mesh.rank]
+    while options.get("is_pool_busy") and source.start == source.stop and trip._awaited_rows:
+        time.sleep(0.01)
+    time.sleep(0.1 * bool(options.get("is_pool_busy")))
+    return trip
+
+SocketExchange.start = start
+"""
+
+
+def test_a_node_without_views_may_get_all_its_spectra_at_once(tmp_path, monkeypatch):
+    simulate(scan := tmp_path / "scan.h5", size=32, slices=8, angles=2)
+    job = {"lamino_angle": 20, "slices": 8, "iterations": 2, "no_checks": True, "no_cache": True}
+    alone = nearhit.reconstruct(scan, out=tmp_path / "alone.h5", nodes=1, rotation_axis=16, **job)
+    (tmp_path / "sitecustomize.py").write_text(LATE_NODES)
+    monkeypatch.setenv("PYTHONPATH", str(tmp_path), prepend=os.pathsep)
+    monkeypatch.setenv("NEARHIT_SOCKETS_ONLY", "1")
+    team = nearhit.reconstruct(scan, out=tmp_path / "team.h5", nodes=3, rotation_axis=16, **job)
+    assert team.nodes == 3 and np.array_equal(read(team.volumes[0]), read(alone.volumes[0]))
 
 
 @pytest.mark.parametrize(

@@ -38,6 +38,24 @@ inputs.open_initial = lambda path, opened=inputs.open_initial: opened(path + ".e
 """
 
 
+NO_COMMAND_VOUCHES = """
+from nearhit.errors import NearhitError
+from nearhit.jobs.worker.commands import Commands
+from nearhit.recon.job.relay_messages import ReadInitial
+from tests.faults.recorder import around
+
+@around(Commands, "try_asking")
+def _(ask, self, request, *rest):
+    return None if type(request) is ReadInitial else ask(self, request, *rest)
+
+@around(Commands, "ask")
+def _(ask, self, request, *rest):
+    if type(request) is ReadInitial:
+        raise NearhitError("it waits for a command")
+    return ask(self, request, *rest)
+"""
+
+
 def solve(scan, out, **options):
     report = nearhit.reconstruct(scan, out=out, **{"lamino_angle": TILT, "slices": 16} | options)
     with open_volume(report.volumes[0]) as volume:
@@ -164,13 +182,21 @@ def test_a_file_that_changes_is_read_no_further(first, tmp_path):
         file.read_unchecked((slice(0, 1),) * 3)
 
 
-@pytest.mark.parametrize("nodes_see_it", [True, False])
-def test_a_rewrite_that_keeps_the_size_and_date_is_not_used(
-    scan, first, warm, tmp_path, monkeypatch, nodes_see_it
+@pytest.mark.parametrize(
+    ("nodes", "words"),
+    [
+        ("", "has changed"),
+        (BLIND_NODES, "has changed"),
+        (NO_COMMAND_VOUCHES, "waits for a command"),
+    ],
+    ids=["seeing nodes", "blind nodes", "no command"],
+)
+def test_a_rewrite_that_keeps_the_size_and_date_is_not_used_and_the_true_volume_is(
+    scan, first, warm, tmp_path, monkeypatch, nodes, words
 ):
     hooks.use(monkeypatch, tmp_path, "shared")
     with open(tmp_path / "sitecustomize.py", "a") as file:
-        file.write("" if nodes_see_it else BLIND_NODES)
+        file.write(nodes)
     shutil.copy2(first, path := tmp_path / "start.h5")
 
     def rewrite_and_submit(*arguments, submit=Run.submit):
@@ -181,7 +207,7 @@ def test_a_rewrite_that_keeps_the_size_and_date_is_not_used(
         shutil.copystat(first, path)
         return submit(*arguments)
 
-    with monkeypatch.context() as patch, pytest.raises(nearhit.NearhitError, match="has changed"):
+    with monkeypatch.context() as patch, pytest.raises(nearhit.NearhitError, match=words):
         patch.setattr(Run, "submit", rewrite_and_submit)
         solve(scan, tmp_path / "v.h5", initial=path, **WARM)
     shutil.copy2(first, path)

@@ -4,6 +4,7 @@ import numpy as np
 import pytest
 
 import nearhit
+from benchmarks.reuse.trials import Case, Trial
 from nearhit.lamino.simulation.projector import Kind, mass, project, shapes
 from tests.recon.jobs import distance, read
 
@@ -50,7 +51,18 @@ def test_a_cached_solve_gets_the_same_levels(tmp_path, frames, on_arrays):
     assert distance(read(run(frames, tmp_path, nodes=2, cache="on").volumes[0]), on_arrays) < 0.01
 
 
-def test_so_does_one_on_disk(tmp_path):
+def test_the_fit_does_not_enlarge_a_change_of_the_last_bits():
+    """On planes of 8 bits it did so forty times."""
+    pins = {"bright": 600, "markers": 4, "marker_radius": 0.007}
+    trial = Trial(Case("pins", 128, 12, slices=32, angles=100, **pins))
+    (solved,), _ = trial.solve_all([1.0])
+    moved = solved * (1 + np.random.default_rng(0).normal(0, 1e-6, solved.shape)).astype("f4")
+    before, after = (trial.output(each) - each.swapaxes(0, 1) for each in (solved, moved))
+    is_light = solved.swapaxes(0, 1) < (high := np.quantile(solved, 0.99))
+    assert before.any() and np.abs(after - before)[is_light].max() < 2e-6 * high
+
+
+def test_a_solve_on_disk_gets_the_same_levels(tmp_path):
     geometry = nearhit.Geometry(DEGREES, 20, (200, 320), 100)
     frames = np.random.default_rng(0).normal(0.002, 0.1, geometry.frames_shape).astype("f4")
     in_memory = nearhit.solve(frames, geometry, 20, no_cache=True)

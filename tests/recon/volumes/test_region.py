@@ -103,6 +103,14 @@ def _(decide, self, iteration, urgent):
 """
 
 
+def test_a_short_job_solves_the_exterior_fully_since_it_may_be_lengthened(
+    wide, tmp_path, monkeypatch
+):
+    hooks.use(monkeypatch, tmp_path, "shared")
+    solve(wide, tmp_path / "v.h5", nodes=1, **SHORT)
+    assert [step["done"] for step in hooks.steps(tmp_path)][-88:] == [*range(80), *range(8)]
+
+
 def test_a_region_starts_from_the_whole_volume_and_another_from_it(wide, whole, tmp_path):
     options = {"iterations": 1, "initial": wide.with_name("whole.h5"), "approximate_region": True}
     volume, _ = solve(wide, first := tmp_path / "v.h5", region="60:180,50:170", **options)

@@ -43,10 +43,10 @@ class CpuBackend(HostBackend):
     def incremental(self, solve: int, step: Step, stiff: int) -> Incremental:
         return Incremental(self._stepper(solve, step), stiff)
 
-    def offloaded(self, solve: int, step: Step, may_forget: bool) -> Offloaded:
+    def offloaded(self, solve: int, step: Step) -> Offloaded:
         budget, solves = self.store.budget, len(self.states)
         stepper = self._stepper(solve, step)
-        return Offloaded(stepper, budget.streams // solves, budget.stack // solves, may_forget)
+        return Offloaded(stepper, budget.streams // solves, budget.stack // solves)
 
     def cached(self, solve: int, step: Step) -> Cached:
         budget, solves = self.store.budget, len(self.states)

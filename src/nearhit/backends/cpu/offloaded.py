@@ -27,6 +27,7 @@ from nearhit.cache.local.codes import TREND, Damaged, Table, slots_of
 from nearhit.cache.policy.rounding import WHOLE, Bits
 from nearhit.engine.backend import Rounding, Sums
 from nearhit.engine.budget import ANY_ROOM, REMAINDER_SLOTS
+from nearhit.engine.form import Form
 from nearhit.lamino.operators.planes import piece_width
 from nearhit.lamino.scratch import scratch
 from nearhit.parallel import parallel_map
@@ -38,14 +39,13 @@ from nearhit.team.stacks import Stack
 class Offloaded:
     """`room` is the memory for streamed planes, and `stack` for stacked ones."""
 
-    def __init__(self, stepper: Stepper, room: int, stack: int, may_forget: bool) -> None:
+    def __init__(self, stepper: Stepper, room: int, stack: int) -> None:
         self._stepper, self._local, self._planes = stepper, stepper.local, stepper.planes
         self._room, self._stack, self._stream_room = room, stack, StreamRoom(room)
         declared, table = SolveArrays(self._local.geometry), self._planes.exchange.table
         local, planes = self._local, self._planes
         self.crosses_links = planes.is_streaming and not planes.has_fast_links
-        spares_links = self.crosses_links and not local.store.budget.is_incremental
-        self.carries = spares_links or not may_forget
+        self.carries = local.store.budget.form is Form.CARRIED_STEPS
         self.notes = table(declared.notes, ANY_ROOM)
         self.gradient = local.allocate(declared.offloaded_gradient)
         self._checksums = [0] * local.store.pager.rows_in_memory(self.gradient)

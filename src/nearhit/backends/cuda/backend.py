@@ -9,7 +9,6 @@ from collections.abc import Iterable, Iterator
 from functools import partial
 
 import numpy as np
-from msgspec.structs import replace
 
 from nearhit.backends.cuda.card import Card
 from nearhit.backends.cuda.codec import Codec
@@ -30,7 +29,7 @@ from nearhit.backends.cuda.state import MARGINS, PARTS, VOLUME, StateKernels
 from nearhit.backends.host.backend import HostBackend
 from nearhit.backends.host.hardware import Hardware
 from nearhit.engine.backend import Start, Step
-from nearhit.engine.problem import Problem
+from nearhit.engine.form import Form
 from nearhit.engine.store import BandStore
 from nearhit.lamino.geometry import Geometry
 from nearhit.lamino.operators.planes import Planes
@@ -63,7 +62,7 @@ class CudaBackend(HostBackend):
         self._data_term: Paged | None = None
         self._exact_route: Route | None = None
         self._owned = np.flatnonzero(self.planes.owners == team.rank)
-        self._one_host, self._host_is_zero, self._lacks_entries = hardware.one_host, True, False
+        self._host_is_zero, self._lacks_entries = True, False
 
     def close(self) -> None:
         super().close()
@@ -82,20 +81,13 @@ class CudaBackend(HostBackend):
         text = f"this job had no GPU memory for {', nor for '.join(lacks)}"
         return f"{text}; `nearhit plan --device cuda` shows what it needs" if lacks else ""
 
-    def suited(self, problem: Problem) -> Problem:
-        """What entries push off the card may cost more on the bus than their hits save.
-
-        Between machines they spare the slower network, so there they may stay on the host.
-        """
-        if problem.tolerance is None or problem.direct:
-            return problem
-        if self.team.size == 1 and problem.cache_must_pay:  # a cached plane would cross the bus
-            return replace(problem, tolerance=None)
-        exact, cached = (self._place(len(problem.tv_weights), each) for each in (False, True))
-        fits = cached.entries_away <= _HOST_ENTRIES * (not self.store.budget.is_incremental)
-        fits &= cached.traffic <= exact.traffic or not (self._one_host and problem.cache_must_pay)
-        self._lacks_entries = bool(self.team.allreduce(np.array([int(not fits)]))[0])
-        return replace(problem, tolerance=None) if self._lacks_entries else problem
+    def allocate(self, solves: int) -> None:
+        """Collective. Entries may stay on the host as far as its budget has room for ledgers."""
+        super().allocate(solves)
+        if self.form is not Form.EXACT:
+            lacks = self._place(solves, cached=True).entries_away > _HOST_ENTRIES
+            self._lacks_entries = bool(self.team.allreduce(np.array([int(lacks)]))[0])
+            self.form = Form.EXACT if self._lacks_entries else Form.LEDGERS
 
     def arrays(self) -> dict[str, np.ndarray]:
         self._fetch(PARTS)

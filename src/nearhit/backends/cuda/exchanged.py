@@ -21,7 +21,7 @@ from nearhit.backends.cuda.passes import CardPlan, Entries
 from nearhit.backends.cuda.placement import LEDGER_BYTES
 from nearhit.backends.cuda.state import VOLUME, ahead_of
 from nearhit.backends.host.node_planes import NodePlanes
-from nearhit.cache.local.codes import code_bytes
+from nearhit.cache.local.codes import Codes, code_bytes
 from nearhit.lamino.operators.planes import piece_width
 from nearhit.spans import length, shifted
 from nearhit.team.stacks import Stack
@@ -88,8 +88,16 @@ class Exchanged:
         self._card.download(codes, block)
 
     def _work(self, plan: CardPlan, p: int, source: np.ndarray, target: np.ndarray) -> None:
+        sent = self._peak(plan, source) if self._entries else 0.0  # the answer takes its place
         with self._lanes:
             self._card.download(self._answer_to(plan, p, source), target)
+        if self._entries:
+            self._entries.peaks[:, p] = sent, self._peak(plan, target)
+
+    def _peak(self, plan: CardPlan, codes: np.ndarray) -> float:
+        """As `Planner.measure` takes it."""
+        n = self._geometry.n
+        return (n * Codes(codes[None], piece_width(n), plan.bits).peak(slice(None))) ** 2 / 6
 
     def _answer_to(self, plan: CardPlan, p: int, source: np.ndarray) -> Array:
         n, normal = self._geometry.n, self._node.normal

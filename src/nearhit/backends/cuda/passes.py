@@ -53,6 +53,8 @@ class Entries:
         self.result_checks = Checksums(
             node.card, self._geometry.convolved_planes, "a plane's result"
         )
+        self.peaks = np.zeros((2, self._geometry.convolved_planes))
+        """Of the inputs and the answers of the planes that this node has answered for a step."""
         self._checks: list[Checksums] = []
 
     def new_checks(self, what: str) -> Array:
@@ -129,7 +131,7 @@ class CardCached:
         self.key_size = 2 * self._node.kernels.sketch.size
         self._plan: CardPlan | None = None  # of the coming step
         self._keys: np.ndarray | None = None
-        self._answers = np.zeros((4, self._local.geometry.convolved_planes))  # it has no peaks
+        self._answers = np.zeros((4, self._local.geometry.convolved_planes))
 
     def convolve(self, more: Plan | None) -> None:
         with self._local.timed("gpu"):
@@ -156,6 +158,7 @@ class CardCached:
             self._fista.step(done, shortening, results, entries.result_checks.array, keys)
             entries.close()
             self._keys, self._answers[:2] = card.download_soon(keys)(), entries.squares.values().T
+        self._answers[2:], entries.peaks = entries.peaks, np.zeros_like(entries.peaks)
         entries.check(plan)
         return Sums(*self._fista.sums.values().tolist())
 

@@ -2,7 +2,6 @@
 
 from collections.abc import Sequence
 from dataclasses import dataclass
-from enum import Enum, auto
 from functools import cached_property
 from typing import NamedTuple
 
@@ -11,6 +10,7 @@ import numpy as np
 from nearhit.backends.host import state
 from nearhit.cache.local.codes import DUES, OWED, TREND, WHOLE, kept_bytes
 from nearhit.cache.split.owed import notes_shape
+from nearhit.engine.form import Form
 from nearhit.lamino.geometry import Geometry
 from nearhit.lamino.operators.planes import Planes, piece_width
 from nearhit.state.arrays import Array, Dealt, Rows, Saves
@@ -19,22 +19,6 @@ DATA_TERM = "data"
 START = "data.start"
 _BY_ANGLES = Rows(1, is_even=True)
 _WAYS = "inputs", "answers"
-
-
-class Form(Enum):
-    """What a solve keeps beside its state."""
-
-    EXACT = auto()
-    INCREMENTS = auto()
-    """The default on one machine: in memory, or as `STEPS` on its disk."""
-    LEDGERS = auto()
-    """That between machines: in memory, or as `CARRIED_STEPS` on their disks."""
-    STEPS = auto()
-    CARRIED_STEPS = auto()
-
-    @property
-    def on_disk(self) -> "Form":
-        return {Form.INCREMENTS: Form.STEPS, Form.LEDGERS: Form.CARRIED_STEPS}.get(self, self)
 
 
 class Kept(NamedTuple):

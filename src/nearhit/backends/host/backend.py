@@ -18,7 +18,6 @@ from nearhit.engine.backend import Backend, IncrementalPasses, OffloadedPasses, 
 from nearhit.engine.budget import Budget
 from nearhit.engine.partition import Partition
 from nearhit.engine.phases import PhaseTimer
-from nearhit.engine.problem import Problem
 from nearhit.engine.store import BandStore
 from nearhit.lamino.geometry import Geometry
 from nearhit.lamino.operators.planes import Planes
@@ -59,7 +58,7 @@ class HostBackend(Backend):
         seed: int = 0,
     ) -> None:
         self.geometry, self.team, self.store, self._seed = geometry, team, store, seed
-        self.declared = SolveArrays(geometry)
+        self.declared, self.form = SolveArrays(geometry), store.budget.form
         self.cores, self.timer = hardware.cores[team.rank], PhaseTimer()
         self._is_limited, budget = hardware.is_limited, store.budget
         together = hardware.one_host and not budget.window
@@ -90,20 +89,11 @@ class HostBackend(Backend):
     def lipschitz(self) -> float:
         return self.planes.operator.lipschitz
 
-    @property
-    def has_near_planes(self) -> bool:
-        is_near = not (self.planes.is_streaming or self.store.is_on_disk)
-        return self.steps_on_host and (is_near or self.store.budget.is_incremental)
-
-    @property
-    def steps_on_disk(self) -> bool:
-        return self.steps_on_host and self.store.is_on_disk
-
-    def offloaded(self, solve: int, step: Step, may_forget: bool) -> OffloadedPasses:
+    def offloaded(self, solve: int, step: Step) -> OffloadedPasses:
         raise NotImplementedError("only a backend that steps on the host steps on its disk")
 
     def incremental(self, solve: int, step: Step, stiff: int) -> IncrementalPasses:
-        raise NotImplementedError("only a backend that steps on the host has near planes")
+        raise NotImplementedError("only a backend that steps on the host has half floats")
 
     @property
     def volumes(self) -> list[np.ndarray]:
@@ -114,10 +104,6 @@ class HostBackend(Backend):
     def notice(self) -> str:
         """What the user should know about how it has solved, if anything."""
         return ""
-
-    def suited(self, problem: Problem) -> Problem:
-        """Collective. The same problem, but exact if the cache would slow this backend down."""
-        return problem
 
     def arrays(self) -> dict[str, np.ndarray]:
         """The states by name, as a save reads them and a load writes them."""

@@ -1,7 +1,6 @@
 """Passes over a finished volume, for the checks on it."""
 
 from collections.abc import Callable
-from functools import partial
 
 import numpy as np
 
@@ -14,7 +13,7 @@ from nearhit.team.base import Team
 from nearhit.team.mesh import Mesh
 
 _BITS, _STRONG = (16, 8), 8
-"""Planes travel rounded: the first eighth, which has most of the volume, less so."""
+"""The misfit's planes travel rounded: the first eighth, which has most of the volume, less so."""
 _LEAST_ROUNDED = 128
 _FLOOR_ROWS = 16
 
@@ -33,7 +32,10 @@ def project_columns(
         if plane in lines.planes:
             samples[plane] = lines.sample(project_all(plane, coded))
 
-    each_plane_of(backend, volume, np.arange(backend.geometry.planes), project)
+    g = backend.geometry
+    parts = np.split(np.arange(g.planes), [g.planes // _STRONG + 1])
+    for planes, bits in zip(parts, _BITS, strict=True):
+        each_plane_of(backend, volume, planes, project, bits if g.n >= _LEAST_ROUNDED else WHOLE)
     values = np.zeros(lines.shape, np.complex64)
     found = at_leader(backend.team, samples, lines.shape[1:])
     for plane, sample in zip(lines.planes, found, strict=False):
@@ -54,28 +56,31 @@ def at_leader(team: Team, mine: dict[int, np.ndarray], shape: tuple[int, ...]) -
 
 
 def each_plane_of(
-    backend: HostBackend, volume: np.ndarray, planes: np.ndarray, work: Callable[[int, Codes], None]
+    backend: HostBackend,
+    volume: np.ndarray,
+    planes: np.ndarray,
+    work: Callable[[int, Codes], None],
+    bits: int = WHOLE,
 ) -> None:
-    """Collective. Some node gives `work` each of these planes of the volume, rounded."""
-    g, width = backend.geometry, piece_width(backend.geometry.n)
+    """Collective. Some node gives `work` each of these planes of the volume.
 
-    def transform(chosen: np.ndarray, bits: int, codes: np.ndarray, rows: np.ndarray) -> None:
-        port = Codes(codes, width, bits, slots_of(chosen, g.planes)).writer()
-        backend.local.detector_z.forward(rows, chosen, port)
+    Fewer `bits` are only for figures about the volume, and never for what sets its values.
+    """
+    if not len(planes):
+        return
+    g, width, stacks = backend.geometry, piece_width(backend.geometry.n), backend.planes.stacks
 
-    def receive(bits: int, plane: int, codes: np.ndarray, _: np.ndarray) -> None:
+    def transform(codes: np.ndarray, rows: np.ndarray) -> None:
+        port = Codes(codes, width, bits, slots_of(planes, g.planes)).writer()
+        backend.local.detector_z.forward(rows, planes, port)
+
+    def receive(plane: int, codes: np.ndarray, _: np.ndarray) -> None:
         work(plane, Codes(codes[None], width, bits))
 
     backend.use_threads(backend.store.budget.threads.misfit)
-    is_strong = planes <= g.planes // _STRONG
-    parts = planes[is_strong], planes[~is_strong]
-    for chosen, bits in zip(parts, _BITS if g.n >= _LEAST_ROUNDED else [WHOLE] * 2, strict=True):
-        if not len(chosen):
-            continue
-        stack = backend.planes.stacks.of_rows(len(chosen), (code_bytes(width, bits),), np.uint8)
-        backend.local.each_tile(partial(transform, chosen, bits), stack, [volume], write=True)
-        target = backend.planes.stacks.nothing(stack)
-        backend.planes.stacks.each_plane(stack, partial(receive, bits), target, chosen)
+    stack = stacks.of_rows(len(planes), (code_bytes(width, bits),), np.uint8)
+    backend.local.each_tile(transform, stack, [volume], write=True)
+    stacks.each_plane(stack, receive, stacks.nothing(stack), planes)
 
 
 def share_of_zeros(backend: HostBackend, volume: np.ndarray) -> np.ndarray:

@@ -11,6 +11,7 @@ from nearhit.backends.host.arrays import SolveArrays
 from nearhit.backends.host.hardware import Hardware
 from nearhit.backends.host.node_rows import NodeRows
 from nearhit.backends.host.plane_stacks import PlaneStacks
+from nearhit.engine.form import Form
 from nearhit.lamino.geometry import Geometry
 from nearhit.lamino.operators.planes import Planes
 from nearhit.lamino.operators.repacking import Repacking
@@ -34,6 +35,7 @@ class Kernels(NamedTuple):
 
     geometry: Geometry
     owners: list[int]
+    is_for_exact: bool
     by_plane: dict[int, np.ndarray]
 
 
@@ -103,12 +105,13 @@ class NodePlanes:
     def made_kernels(self) -> Kernels:
         """Only an offset scan's depend on where the axis lies."""
         g = self._local.geometry
+        is_exact = self._local.store.budget.form is Form.EXACT
         g = g if g.offset_scan else replace(g, axis=0.0, roll=0.0)
-        return Kernels(g, self.owners.tolist(), self.kernels)
+        return Kernels(g, self.owners.tolist(), is_exact, self.kernels)
 
     def adopt_kernels(self, made: Kernels) -> None:
         """Those of another backend on the same team and hardware, if they are this one's too."""
-        if made[:2] == self.made_kernels()[:2]:
+        if made[:-1] == self.made_kernels()[:-1]:
             self.kernels, self.has_kernels = made.by_plane, True
 
     def make_kernels(self, make: WithLags | None = None, take: WithLags | None = None) -> None:

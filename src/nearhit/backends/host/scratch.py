@@ -6,10 +6,11 @@ figures against the peaks of real jobs.
 
 import math
 
-from nearhit.backends.host.arrays import Form, SolveArrays
+from nearhit.backends.host.arrays import SolveArrays
 from nearhit.cache.keys.key import FOLDS, WIDTH
 from nearhit.cache.local.codes import code_bytes
 from nearhit.engine.budget import BAND_BUFFERS, PLANE_SLOTS, Exchanges
+from nearhit.engine.form import Form
 from nearhit.lamino.operators.planes import Planes, piece_width
 from nearhit.state.arrays import most_bytes
 from nearhit.team.groups import MOST_UNGROUPED

@@ -61,6 +61,9 @@ class StreamedSpectra:
             backend.local.partition.owner_of(np.arange(g.planes)),
             list(planes.spread.local),
         )
+        own = np.flatnonzero(owners == backend.team.rank).tolist()
+        spectra = in_memory((len(own), *source.shape), source.dtype)
+        self.spectra: AtOwners = dict(zip(own, spectra, strict=True))
         with exchange.packed(*map(rounded_to, steps)):
             self._trip = exchange.start(
                 owners,
@@ -69,12 +72,11 @@ class StreamedSpectra:
                 target,
                 answers,
                 paced=True,
-                empty=in_memory,
+                empty=lambda *_: spectra,
                 is_pool_busy=True,
             )
         self._shape = g.planes, length(backend.local.angles), g.padded_width
         self._sending: dict[int, list[Future[None]]] = {}  # by the thread that filled the batch
-        self.spectra: AtOwners = dict(zip(self._trip.own, self._trip.sources, strict=True))
 
     def bands(self) -> Iterator[np.ndarray]:
         """One band, which holds nothing."""

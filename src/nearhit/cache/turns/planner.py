@@ -36,10 +36,6 @@ _LEARNING = 3  # iterations
 """From that momentum on, and once they have learned, trends leave under a quarter of a change."""
 _SHARE_ON_DISK = 1.4
 """The same where all bits count. The next width up loses about half an octave less than this."""
-WEAK_DAMPING = 0.3
-_LONGEST_UNDAMPED = 16
-"""With weaker damping, entries start afresh after so many iterations. A sum of differences keeps
-single precision's errors, and momentum amplifies an error that lasts."""
 _LEAST_LEADING = 0.15
 """The share of locations under which their turns would save less than the ledger costs."""
 _WITHOUT_PEAKS = 3
@@ -153,12 +149,14 @@ class Planner:
         self._learn(iteration - 1, sent, change, size)
         scale = math.sqrt(np.mean(own**2)) if 1e-12 < own.max() < 1e17 else math.nan
         least = ROUNDING * own  # keys can't show that a distance is under their own rounding
+        swing = np.hypot(step, roughness)  # infinite until the keys have a history
+        np.multiply(swing, self._gain, swing, where=np.isfinite(swing))
         self._inputs = now = _Inputs(
             at := Moment(iteration, left),
             np.maximum(gap, least),
             np.maximum(step, least),
             accepted_distance(self.tolerance * scale, scale),
-            self._gate.judge(at, self._gain * np.hypot(step, roughness)),
+            self._gate.judge(at, swing),
         )
         planned = self.early
         plan = self._confirm(planned, now) if planned else self._decide(now)
@@ -225,9 +223,6 @@ class Planner:
         if not last:
             first = self._fresh_turn(inputs.at, clears)
             return self._plan(~self._none, first, inputs)._replace(fresh=True)
-        is_undamped = self._allowance and self._allowance.damping < WEAK_DAMPING
-        if is_undamped and self._since_fresh >= _LONGEST_UNDAMPED:
-            return self._plan_afresh(inputs.at)
         leads = able & (np.arange(iteration, iteration + self._count) % 2 == 0)
         leads &= iteration >= gate.FIRST_LEAD and not clears
         transient = TRANSIENT if (leads | last.leads).any() else 0.0

@@ -1,14 +1,19 @@
 """Projections averaged in square blocks of pixels, which is how the survey looks at a shadow."""
 
+import math
+
 import numpy as np
 
 BLOCKS = 128  # across the detector
 
 
-def in_blocks(projections: np.ndarray) -> tuple[np.ndarray, int]:
-    """The blocks' means, with the sign that makes the sample positive, and the pixels in each."""
+def in_blocks(projections: np.ndarray, most: float = math.inf) -> tuple[np.ndarray, int]:
+    """The blocks' means, with the sign that makes the sample positive, and the pixels in each.
+
+    None is over `most` pixels across.
+    """
     views, height, width = projections.shape
-    across = max(width // BLOCKS, 1)
+    across = int(min(max(width // BLOCKS, 1), most))
     down = min(across, height)
     whole = projections[:, : height - height % down, : width - width % across]
     rows = whole.reshape(views, height // down, down, -1).mean(axis=2)

@@ -20,8 +20,10 @@ _BELOW_ZERO = 0.05  # the least share of noisy air, which is a half unless the b
 _SOLID = 0.9  # the share of its outline that a solid body's shadow fills
 _LIGHTEST = 0.1  # a quantile of the shadow
 _LEAST_BODY = 0.05  # the share of the detector that a body's shadow covers
-_LARGEST_OF_NINE = 1.5  # normal values, in standard deviations
 _WHOLE_SAMPLE = 0.25  # the same, for one that is taken to stand in air
+_SMOOTH = 0.2  # of its shade: the usual step between its blocks. Merged shadows are rougher
+_LARGEST_OF_NINE = 1.5  # normal values, in standard deviations
+_SHARP = 2  # pixels across a block
 _BLUR = 3  # pixels, over which a scintillator spreads the edge of a grain
 _TAILS = 2  # lengths of a tail, within which a shade counts as its edge's
 _LIGHTEST_BODY = 3e-5  # of the densest: a thin one, whose markers are 10,000 times as dense
@@ -37,9 +39,13 @@ class Shades(msgspec.Struct, frozen=True):
     """That of the lightest part, or of all the structure in a plate that fills the view."""
     densest: float = 0.0
     hidden: float = 0.0
-    """The deepest that a body between grains can be, if it is too light to show."""
+    """The deepest that a body around the shadows can be, if it is too light to show."""
     lightest_part: float = 1.0
     """The shade of the lightest large part, as a share of the bulk's."""
+    sharpest: float = 0.0
+    """The densest in blocks of two pixels, since larger ones dilute a tiny grain's shade."""
+    mean: float = 0.0
+    """Over the whole detector."""
 
 
 def measure_shades(projections: np.ndarray, tail: float = 0.0) -> Shades:
@@ -58,13 +64,24 @@ def measure_shades(projections: np.ndarray, tail: float = 0.0) -> Shades:
     outline = _outline(in_shadow)
     # One marker's shadow is solid too, but small.
     is_solid = outline.mean() > _LEAST_BODY and in_shadow[outline].mean() >= _SOLID
+    faintest, hidden = min(densest, _SPAN * _structure(blocks)), 0.0
     if is_solid:
-        lightest = _lightest_of_a_body(depths, outline, noise, _TAILS * tail / math.sqrt(pixels))
-    else:
-        lightest = _lightest_among_grains(blocks, pixels, outline, noise, densest)
-    faintest = min(lightest, densest, _SPAN * _structure(blocks))
-    hidden = 0.0 if is_solid else _most_hidden(blocks, pixels, noise, densest)
-    return Shades(faintest, densest, hidden, lightest_share(blocks, _DRIFT * densest))
+        reach = _TAILS * tail / math.sqrt(pixels)
+        faintest = min(faintest, _lightest_of_a_body(depths, outline, noise, reach))
+    if not is_solid or outline.mean() <= _WHOLE_SAMPLE:
+        faintest = min(faintest, _lightest_among_grains(blocks, pixels, outline, noise, densest))
+        hidden = _most_hidden(blocks, pixels, noise, densest)
+    if is_solid and _are_merged(blocks, outline, noise):
+        hidden = max(hidden, faintest)
+    sharpest = float(np.median([in_blocks(view[None], _SHARP)[0].max() for view in projections]))
+    lightest_part = lightest_share(blocks, _DRIFT * densest)
+    return Shades(faintest, densest, hidden, lightest_part, sharpest, float(blocks.mean()))
+
+
+def _are_merged(blocks: np.ndarray, outline: np.ndarray, noise: float) -> bool:
+    """Whether a solid shadow in air is that of many dense parts, between which no ray looks."""
+    step = np.median(np.abs(np.diff(blocks, append=0.0))[outline]) - noise
+    return bool(outline.mean() < _SOLID and step > _SMOOTH * np.median(blocks[outline]))
 
 
 def _reach_of_noise(blocks: np.ndarray, noise: float) -> float:
@@ -130,7 +147,7 @@ def _lightest_among_grains(
 def _most_hidden(blocks: np.ndarray, pixels: int, noise: float, densest: float) -> float:
     """The deepest that a body around the grains can be, given the rays that miss them."""
     level, doubt = _level(blocks, _nearby(blocks, pixels)[1] <= _SIGMAS * noise, np.mean)
-    return min(max(level - pixels * noise**2 / 2 + doubt, 0.0), densest)
+    return min(abs(level - pixels * noise**2 / 2) + doubt, densest)
 
 
 def _nearby(blocks: np.ndarray, pixels: int) -> tuple[np.ndarray, np.ndarray]:

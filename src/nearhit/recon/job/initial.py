@@ -56,7 +56,7 @@ class InitialFile:
 
 @waits.on(waits.VOLUME)
 class GivenInitial:
-    """The volume as the command first read it, from which the job's identity was made.
+    """The volume as it was first read through. The job's identity is made from the command's.
 
     A file's size and date can be put back, so every later read is compared with that one.
     """
@@ -70,6 +70,10 @@ class GivenInitial:
                 f"slice {self.slice_digests.index(b'')} of --initial {file.path} holds values that "
                 "are not finite; replace them, or start from another volume"
             )
+
+    @property
+    def voxels(self) -> str:
+        return digest(self.slice_digests)
 
     def vouches_for(self, box: Box, found: str) -> bool:
         return found == digest(self._rows[box[:2]].tobytes())
@@ -126,7 +130,8 @@ def given_initial(scan: Scan, options: Options) -> Iterator[tuple[Initial, Given
         given = GivenInitial(file)
         content = digest(labels.position, place.shape, given.slice_digests)
         why = _misplaced(file, given, labels, place, scan, options) if options.lamino_angle else ""
-        yield Initial(file.path, content, file.stamp, place, file.volume.run or "", why), given
+        run = file.volume.run or ""
+        yield Initial(file.path, content, file.stamp, place, run, why, given.voxels), given
 
 
 def _misplaced(

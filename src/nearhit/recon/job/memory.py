@@ -8,7 +8,7 @@ from typing import Any, NamedTuple
 import numpy as np
 
 from nearhit.alignment.plan import Plan
-from nearhit.backends.host.arrays import Form, SolveArrays
+from nearhit.backends.host.arrays import SolveArrays
 from nearhit.backends.host.scratch import SolveScratch
 from nearhit.checks.geometry.sampling import Sampling, is_arc
 from nearhit.cluster.resources import size_text
@@ -20,6 +20,7 @@ from nearhit.engine.budget import (
     Exchanges,
     Threads,
 )
+from nearhit.engine.form import Form
 from nearhit.engine.partition import most_nodes
 from nearhit.errors import NearhitError
 from nearhit.lamino.geometry import Geometry
@@ -426,7 +427,7 @@ class MemoryNeeds:
             stack=self._stack + spare,
             streams=self.first_misses * self.cached + spare,
             has_trends=has_trends,
-            is_incremental=self.form is Form.INCREMENTS,
+            form=self.form,
             snapshot=snapshot,
             roomy=setting_up - self.gap_solve
             >= cores * self.setup_thread + self.changing + self.kernels,

@@ -2,7 +2,6 @@
 
 from typing import TYPE_CHECKING, NamedTuple
 
-from nearhit.backends.host.arrays import Form
 from nearhit.engine.budget import (
     BAND_BUFFERS,
     FRESH_SLOTS,
@@ -250,5 +249,5 @@ class Offloading:
             data=data,
             stack=stack,
             streams=streams,
-            is_incremental=needs.form is Form.STEPS,
+            form=needs.form,
         )

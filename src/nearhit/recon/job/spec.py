@@ -63,6 +63,8 @@ class Initial(msgspec.Struct, frozen=True):
     """The one that wrote it, if that is known."""
     misplaced: str = ""
     """Why its mass may lie in the wrong slices, from which a tilted scan hardly moves it."""
+    voxels: str = ""
+    """A digest of its voxels alone, by which a node can check its own copy without a command."""
 
 
 class Request(msgspec.Struct, frozen=True):

@@ -11,12 +11,13 @@ from typing import NamedTuple
 
 import numpy as np
 
-from nearhit.backends.host.arrays import Form
 from nearhit.cache.remote.fetch import SOCKETS_ONLY_VARIABLE
 from nearhit.checks.geometry.roll import can_fill_corners, corners_to_fill
 from nearhit.cluster.handle import Cluster, Member
 from nearhit.cluster.resources import machine_identity, size_text
 from nearhit.engine.budget import Budget
+from nearhit.engine.form import Form
+from nearhit.engine.payoff import choose_form
 from nearhit.errors import NearhitError
 from nearhit.jobs.queue import team_choice
 from nearhit.jobs.queue.admission import Queue
@@ -50,27 +51,27 @@ much again from the slack in the reservation."""
 _GROWTHS_TRIED = 32
 
 
-def needs_of(prepared: PreparedJob, team: list[Member], any_roll: bool = False) -> MemoryNeeds:
-    needs = _needs_on(prepared, team, _form(prepared, team), any_roll)
+def needs_of(
+    prepared: PreparedJob, team: list[Member], any_roll: bool = False, form: Form | None = None
+) -> MemoryNeeds:
+    """In the `form` that an epoch has chosen, or else in the one that it would choose on CPUs."""
+    needs = _needs_on(prepared, team, form or form_of(prepared, team), any_roll)
     return replace(needs, growth=useful_growth(prepared, team))
 
 
-def default_form(prepared: PreparedJob, team: list[Member]) -> Form:
-    """That in which this team solves fastest, if the cache is safe."""
+def form_of(prepared: PreparedJob, team: list[Member], device: str = "cpu") -> Form:
+    """The job's kind of solve on this team. With no `team`, it is the kind that needs most."""
+    problem, fastest = prepared.problem, Form.LEDGERS
+    if team and problem.cache_must_pay and not has_slow_links(team):
+        limit, node = memory_left(team, team)
+        fastest = form_on_one_machine(partial(_needs_on, prepared, team), limit, bool(node.memory))
+    return choose_form(problem, prepared.spec.survey, fastest, device, bool(prepared.zoom))
+
+
+def has_slow_links(team: list[Member]) -> bool:
+    """Whether its nodes are on several machines, or are to act as if they were."""
     is_apart = len({node.host for node in team}) > 1
-    if is_apart or (len(team) > 1 and os.environ.get(SOCKETS_ONLY_VARIABLE)):
-        return Form.LEDGERS
-    limit, node = memory_left(team, team)
-    return form_on_one_machine(partial(_needs_on, prepared, team), limit, bool(node.memory))
-
-
-def _form(prepared: PreparedJob, team: list[Member] | None = None) -> Form:
-    """A stored job stays cached or exact. Without a `team`, it has the form that needs most."""
-    if prepared.problem.tolerance is None:
-        return Form.EXACT
-    may_be_near = team and prepared.problem.cache_must_pay
-    is_near = may_be_near and default_form(prepared, team or []) is not Form.LEDGERS
-    return Form.INCREMENTS if is_near else Form.LEDGERS
+    return is_apart or (len(team) > 1 and bool(os.environ.get(SOCKETS_ONLY_VARIABLE)))
 
 
 def useful_growth(prepared: PreparedJob, team: list[Member]) -> float:
@@ -106,12 +107,12 @@ class JobSizing(NamedTuple):
         return _LEEWAY * _is_earlier(self.prepared.spec)
 
     def needs(self, nodes: int, cores: int, encrypts: bool, disks: int) -> MemoryNeeds:
-        form = self.form or _form(self.prepared)
+        form = self.form or form_of(self.prepared, [])
         needs = replace(_needs(self.prepared, nodes, cores, form), growth=self.growth)
         return with_disks(needs.with_encryption() if encrypts else needs, disks)
 
     def disk(self, team: list[Member], disks: int, memory: int, copies: int) -> int:
-        needs = with_disks(needs_of(prepared := self.prepared, team), disks)
+        needs = with_disks(needs_of(prepared := self.prepared, team, form=self.form), disks)
         budget = budget_within(prepared, needs, memory, team[0])
         parts = prepared.spec.out_on_nodes * _output_bytes(prepared.spec) // len(team)
         return saves_disk(needs, copies) + needs.scratch_disk(budget) + parts
@@ -136,6 +137,7 @@ def output_disk(spec: JobSpec) -> OutputDisk | None:
 class Room(NamedTuple):
     """What each node of a team has for a job. It is the same on all."""
 
+    needs: MemoryNeeds
     budget_at: Callable[[float], Budget]
     """For a team whose largest share is so many times an even one."""
     growth: float
@@ -150,9 +152,10 @@ def agree_on_room(
     mesh: Mesh,
     copies: int,
     saves_often: bool,
+    form: Form,
 ) -> Room:
     """Collective. The job's reservation sets it, or else the node with the least memory."""
-    needs = needs_of(prepared, team)
+    needs = needs_of(prepared, team, form=form)
     sizing = JobSizing(prepared, needs.growth, needs.form)
     mine = Queue(cluster).renew(job, sizing, team) if mesh.rank == 0 else 0
     limit, (_, tightest) = mesh.share(mine, int), memory_left(team, team)
@@ -163,7 +166,7 @@ def agree_on_room(
         return budget_within(prepared, needs.grown(growth, saves_often), limit, tightest)
 
     if needs.growth == 1:
-        return Room(budget_at, 1.0)
+        return Room(needs, budget_at, 1.0)
     memory, disk = min(limit, needs.useful_memory), sizing.disk(team, len(team), limit, copies)
     free = min(mesh.gather(_free_disk(team, team[mesh.rank]), int), default=0)
     fitting = (
@@ -171,7 +174,7 @@ def agree_on_room(
         for growth in np.linspace(_GROWTH_BY_SPEED * needs.growth, 1, _GROWTHS_TRIED).tolist()
         if growth * disk <= free and needs.grown(growth, saves_often).streaming_memory <= memory
     )
-    return Room(budget_at, mesh.share(next(fitting, 1.0), float))
+    return Room(needs, budget_at, mesh.share(next(fitting, 1.0), float))
 
 
 def _free_disk(team: list[Member], node: Member) -> int:
@@ -237,10 +240,10 @@ def _needs(
     return replace(needs, is_warm=bool(prepared.spec.initial))
 
 
-def share_of(prepared: PreparedJob, team: list[Member], node: Member) -> tuple[int, int]:
+def share_of(needs: MemoryNeeds, team: list[Member], node: Member) -> tuple[int, int]:
     """The most memory that a job takes on one `node` of its team, and what that node has."""
     whole = node.memory or memory_left([n for n in team if n.host == node.host], team)[0]
-    return min(needs_of(prepared, team).useful_memory, memory_left(team, team)[0]), whole
+    return min(needs.useful_memory, memory_left(team, team)[0]), whole
 
 
 def budget_within(prepared: PreparedJob, needs: MemoryNeeds, limit: int, node: Member) -> Budget:
@@ -291,7 +294,7 @@ def check_nodes(
 
 def check_any_team_fits(prepared: PreparedJob, memory: int, nodes: int | None) -> None:
     """Before the nodes are known. The most of them, with a core each, need the least."""
-    _needs(prepared, nodes or prepared.spec.most_nodes, 1, _form(prepared)).budget(
+    _needs(prepared, nodes or prepared.spec.most_nodes, 1, form_of(prepared, [])).budget(
         memory, "--memory"
     )
 
@@ -303,7 +306,7 @@ def must_share_files(
     room for saves of separate `copies`. If the job `is_saved`, one of them has its room already."""
     if len({node.host for node in team}) > 1:
         return False
-    needs, folder = needs_of(prepared, team), team[0].data_dir
+    needs, folder = needs_of(prepared, team, form=budget.form), team[0].data_dir
     needed = len(team) * (saves_disk(needs, copies) + needs.scratch_disk(budget))
     needed -= len(team) * is_saved * needs.saved
     try:

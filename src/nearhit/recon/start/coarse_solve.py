@@ -14,15 +14,15 @@ from nearhit.recon.job.prepared import PreparedJob
 from nearhit.recon.start.data_term import reading, stripe_filter
 from nearhit.recon.start.inputs import Inputs
 
-_FROM_ZERO = 80
-"""The fewest iterations if the region starts from a volume, and so needs fewer itself."""
+_LEAST_ITERATIONS = 80
+"""However short the region's own solve is, since that may be lengthened once this one is gone."""
 
 
 def cast_shadows(
     backend: HostBackend, prepared: PreparedJob, inputs: Inputs, shadows: Shadows
 ) -> None:
     """Collective. Solve the whole sample on this backend's coarse grid, and fill `shadows`."""
-    engine = Engine(backend.suited(_problem(prepared)), prepared.spec.survey, backend, backend.team)
+    engine = Engine(_problem(prepared), prepared.spec.survey, backend, backend.team)
     with reading(backend, prepared, inputs, last_use=False) as views:
         term = CoarseTerm(backend, views, views.to_refill(), shadows)
         term.transform(term.views, stripe_filter(prepared), prepared.known_beam)
@@ -38,7 +38,5 @@ def _problem(prepared: PreparedJob) -> Problem:
     whole, zoom = prepared.problem, prepared.zoom
     assert zoom
     weight = median(whole.tv_weights) / math.pow(zoom.factor, 1 - zoom.coarse.weighting)
-    iterations = max(whole.iterations, _FROM_ZERO if prepared.spec.initial else 0)
-    if zoom.factor == 1:
-        iterations = min(iterations, ROUGH_ITERATIONS)
+    iterations = ROUGH_ITERATIONS if zoom.factor == 1 else max(whole.iterations, _LEAST_ITERATIONS)
     return replace(whole, geometry=zoom.coarse, tv_weights=(weight,), iterations=iterations)

@@ -12,6 +12,7 @@ from nearhit.backends.host.refill import Distrust
 from nearhit.backends.host.zooming import FineTerm, Shadows
 from nearhit.checks.geometry.roll import corners_to_fill
 from nearhit.engine.error_limits import steps_of_set_up
+from nearhit.engine.form import Form
 from nearhit.engine.iteration import Refill
 from nearhit.lamino.solver import margin
 from nearhit.lamino.solver.misfit import Probe
@@ -165,7 +166,7 @@ def compute_data_term(
             distrusted = projections.to_refill()
             fine = shadows and FineTerm(backend, projections, distrusted, shadows)
             data_term = fine or DataTerm(backend, job.problem.direct, distrusted)
-            if job.problem.tolerance and not (fine or backend.planes.has_fast_links):
+            if backend.form is not Form.EXACT and not (fine or backend.planes.has_fast_links):
                 data_term.steps = steps_of_set_up(job.problem, job.spec.survey, backend.lipschitz)
             views = fine.views if fine else projections
             samples, lines = data_term.transform(views, stripe_filter(job), beam)

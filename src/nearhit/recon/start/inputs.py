@@ -1,5 +1,6 @@
 """A node's way to the scan and the initial volume: their files, or else the `recon` command."""
 
+import threading
 from collections.abc import Callable, Iterator
 from contextlib import ExitStack, contextmanager, suppress
 from itertools import count
@@ -17,7 +18,7 @@ from nearhit.parallel import split
 from nearhit.recon.job import relay_messages as asked
 from nearhit.recon.job.fetched_frames import FetchedFrames
 from nearhit.recon.job.held_frames import HeldFrames, hand_over, room_for_frames
-from nearhit.recon.job.initial import open_initial
+from nearhit.recon.job.initial import GivenInitial, InitialFile, open_initial
 from nearhit.recon.job.relay import connections_of
 from nearhit.recon.job.scan_stamp import ScanStamp
 from nearhit.recon.job.spec import Initial, JobSpec
@@ -117,15 +118,31 @@ class Inputs:
 
     @contextmanager
     def initial(self, wanted: Initial) -> Iterator[Callable[[Box], np.ndarray]]:
-        """What reads the volume that was submitted: here, if the command vouches for the values."""
+        """What reads the volume that was submitted: here, if its values are proved the same.
+
+        The command vouches for them. If none answers, this node reads its whole copy through.
+        """
+        lock, checked = threading.Lock(), list[GivenInitial | None]()
+
+        def is_proved_here(own: InitialFile, box: Box, found: str) -> bool:
+            with lock:
+                if not checked:
+                    checked.append(_if_unchanged(own, wanted))
+            return bool(checked[0] and checked[0].vouches_for(box, found))
 
         def read(box: Box) -> np.ndarray:
-            values, found = np.empty(0), ""
+            values, found, reply = np.empty(0), "", None
             if own and own.stamp == wanted.stamp:
                 with suppress(NearhitError):
                     values, found = own.read_unchecked(box)
-            spans = [(each.start, each.stop) for each in box]
-            sent = self._commands.ask(asked.ReadInitial(wanted.content, spans, found)).content
+            request = asked.ReadInitial(wanted.content, [(s.start, s.stop) for s in box], found)
+            if own and found and wanted.voxels:
+                reply = (
+                    None if checked else self._commands.try_asking(request, b"", _PROMPT_SECONDS)
+                )
+                if not reply and is_proved_here(own, box, found):
+                    return values
+            sent = (reply or self._commands.ask(request)).content
             return unpack(sent)[0] if sent else values
 
         with ExitStack() as stack:
@@ -149,3 +166,10 @@ class Inputs:
         if self._fetched:
             self._fetched.close()
         self._fetched = None
+
+
+def _if_unchanged(file: InitialFile, wanted: Initial) -> GivenInitial | None:
+    with suppress(NearhitError):
+        if (given := GivenInitial(file)).voxels == wanted.voxels:
+            return given
+    return None

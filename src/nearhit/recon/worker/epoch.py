@@ -5,7 +5,7 @@ import time
 from collections.abc import Callable
 from concurrent.futures import Future, ThreadPoolExecutor
 from contextlib import AbstractContextManager, ExitStack, closing, suppress
-from functools import cached_property, partial
+from functools import partial
 from operator import call
 from pathlib import Path
 from typing import Any
@@ -26,6 +26,7 @@ from nearhit.cache.remote.fetch import SOCKETS_ONLY_VARIABLE
 from nearhit.cluster.registry.base import RegistryUnavailable
 from nearhit.engine.budget import Budget
 from nearhit.engine.error_limits import step_of_lags
+from nearhit.engine.form import Form
 from nearhit.engine.iteration import Engine, Refill
 from nearhit.engine.partition import Partition
 from nearhit.engine.store import BandStore
@@ -51,8 +52,9 @@ from nearhit.recon.job.spec import FORMAT, JobSpec
 from nearhit.recon.queue.capacity import (
     Room,
     agree_on_room,
+    form_of,
+    has_slow_links,
     must_share_files,
-    needs_of,
     share_of,
     team_for,
 )
@@ -73,7 +75,6 @@ from nearhit.state.disks.store import PackStore
 from nearhit.state.records import Manifest, copies_to_keep
 from nearhit.state.saves import tiling
 from nearhit.state.saves.saver import is_linked
-from nearhit.team.moving import are_links_fast
 
 _SAMPLES = "samples"
 _KEPT_OF_DISCARDED = "change", "iteration_seconds", "repaired_pixels", "shortening"
@@ -113,7 +114,9 @@ class Epoch(BaseEpoch):
         ):
             return self._mesh.barrier()
         leave_out_a_slow_link(self._mesh, self._team, self._spec.problem, self._is_shared)
-        warm_up(self._orders.settings.device, self._mesh, self._hosts)
+        self._device = self._mesh.share(self._orders.settings.device, str)  # it may be changing
+        self._has_slow_links = self._mesh.share(has_slow_links(self._team.members), bool)
+        warm_up(self._device, self._mesh, self._hosts)
         self._examine()
         self._work(time.perf_counter() - began)
 
@@ -132,30 +135,30 @@ class Epoch(BaseEpoch):
         expected, members = PreparedJob.expected(self._spec), self._team.members
         if expected.zoom or expected.problem.direct or any(node.memory for node in members):
             return None
+        if not self._has_slow_links or self._device != "cpu":
+            return None  # on one machine they would only take the examination's cores
         with ExitStack() as stack:
             stack.push(self._end_on_failure)
-            # On one machine they would only take the examination's cores.
-            is_apart = len(set(self._hosts)) > 1 or bool(os.environ.get(SOCKETS_ONLY_VARIABLE))
-            if not self._mesh.share(is_apart and self._orders.settings.device == "cpu", bool):
-                return None
             room = self._agree_on_room(expected)
             growth = first_growth(expected.geometry, members, room)
             if not (budget := room.budget_at(growth)).roomy:
                 return None
             store = stack.enter_context(closing(BandStore(budget, self._scratch)))
-            backend = self._new_backend(expected, expected.geometry, store, growth)
+            backend = self._new_backend(room, expected.geometry, store, growth)
             stack.enter_context(closing(backend))
             stack.push(self._end_on_failure)  # before the backend waits for its threads
             step = step_of_lags(expected.problem, self._spec.survey, backend.lipschitz)
-            backend.planes.lag_step = step
+            backend.planes.lag_step = 0.0 if backend.form is Form.EXACT else step
             backend.make_kernels()
             self._mesh.barrier()
             return backend.planes.made_kernels()
 
     def _agree_on_room(self, prepared: PreparedJob) -> Room:
-        members, copies = self._team.members, self._copies
-        often = self._mesh.share(bool(self._orders.settings.save_every), bool)
-        return agree_on_room(self._cluster, self._job, prepared, members, self._mesh, copies, often)
+        """Collective. The leader chooses the kind of solve, which the room's budgets then carry."""
+        members, mesh, copies = self._team.members, self._mesh, self._copies
+        often = mesh.share(bool(self._orders.settings.save_every), bool)
+        form = mesh.share(form_of(prepared, members, self._device), Form)
+        return agree_on_room(self._cluster, self._job, prepared, members, mesh, copies, often, form)
 
     def _work(self, examining: float) -> None:
         mesh, problem = self._mesh, self._prepared.problem
@@ -168,13 +171,13 @@ class Epoch(BaseEpoch):
             stack.callback(touched_memory.release)
             if not budget.roomy:
                 touched_memory.release()
-            share = share_of(self._prepared, self._team.members, self._node)
+            share = share_of(self._room.needs, self._team.members, self._node)
             stack.enter_context(claiming(self._cluster, self._node, *share))
             is_short_of_disk = mesh.share(self._leads and self._is_short_of_disk(budget), bool)
             store = stack.enter_context(closing(BandStore(budget, self._scratch)))
             phases = {"examine": examining}
             self._shadows = None if self._record.saved else self._cast_shadows(store, phases)
-            backend = self._new_backend(self._prepared, problem.geometry, store, growth)
+            backend = self._new_backend(self._room, problem.geometry, store, growth)
             self._backend = stack.enter_context(closing(backend))
             if self._kernels and backend.steps_on_host and budget.roomy:
                 backend.planes.adopt_kernels(self._kernels)
@@ -183,7 +186,7 @@ class Epoch(BaseEpoch):
                 mesh.barrier()  # or a quick node's planes might reach the earlier exchange
             self._kernels = None
             stack.push(self._end_on_failure)  # before the backend waits for its threads
-            self._engine = Engine(backend.suited(problem), self._spec.survey, backend, mesh)
+            self._engine = Engine(problem, self._spec.survey, backend, mesh)
             gathers = bool(self._spec.gathered)
             saver = self._begin_saving(stack, backend.local.arrays, budget.snapshot, gathers)
             self._saver, saver.shares_files = saver, is_short_of_disk
@@ -259,7 +262,7 @@ class Epoch(BaseEpoch):
         shadows = Shadows(Exterior(prepared.geometry, prepared.zoom), angles, store, on_disk)
         with ExitStack() as stack:
             own = stack.enter_context(closing(BandStore(budget.coarse, self._scratch)))
-            backend = self._new_backend(prepared, prepared.zoom.coarse, own)
+            backend = self._new_backend(self._room, prepared.zoom.coarse, own)
             stack.enter_context(closing(backend))
             stack.push(self._end_on_failure)
             self._progress.state = "reading"
@@ -268,34 +271,22 @@ class Epoch(BaseEpoch):
         return shadows
 
     def _new_backend(
-        self, prepared: PreparedJob, geometry: Geometry, store: BandStore, growth: float = 1
+        self, room: Room, geometry: Geometry, store: BandStore, growth: float = 1
     ) -> HostBackend:
         """Collective."""
-        members, limit = self._team.members, self._node.memory
-        cores, one_host = [each.cores for each in members], len({m.host for m in members}) == 1
-        sockets_only = bool(os.environ.get(SOCKETS_ONLY_VARIABLE))  # as if the links were slow
-        is_cached = prepared.spec.problem.tolerance is not None
-        is_fast = one_host or (is_cached and self._are_links_fast)
+        limit = self._node.memory
         hardware = Hardware(
-            cores,
-            one_host=one_host,
+            [each.cores for each in self._team.members],
+            one_host=len(set(self._hosts)) == 1,
             is_limited=limit is not None,
-            may_map_team=(limit or 0) >= needs_of(prepared, members).sharing_memory,
-            sockets_only=sockets_only,
-            has_fast_links=not self._mesh.share(sockets_only, bool) and is_fast,
+            may_map_team=(limit or 0) >= room.needs.sharing_memory,
+            sockets_only=bool(os.environ.get(SOCKETS_ONLY_VARIABLE)),
+            has_fast_links=not self._has_slow_links,
             growth=growth,
         )
         seed = xxhash.xxh3_64_intdigest(self._job.encode())
-        device = self._mesh.share(self._orders.settings.device, str)  # a command may be changing it
-        new_backend = backend_for(device, self._mesh, self._hosts)
+        new_backend = backend_for(self._device, self._mesh, self._hosts)
         return new_backend(geometry, self._mesh, store, hardware, seed)
-
-    @cached_property
-    def _are_links_fast(self) -> bool:
-        """Collective, the first time."""
-        cores = [each.cores for each in self._team.members]
-        on_a_link = np.bincount(np.unique(self._hosts, return_inverse=True)[1], cores).max()
-        return are_links_fast(self._mesh, int(on_a_link))
 
     def _shed_small_nodes(self) -> None:
         """The examination may have found that the job needs more than this team was chosen for."""

@@ -74,7 +74,7 @@ class Finishing:
             for volume in self.backend.volumes
         ]
         is_large = 4 * math.prod((first := prepared.spec.volumes[0]).shape) >= _ROUNDED_FROM_BYTES
-        is_rounded = is_large and prepared.problem.tolerance is not None
+        is_rounded = is_large and tally.plans_errors
         if is_rounded or (first.dtype == "uint16" and not prepared.problem.direct):
             self._density = high_density(self.backend, mesh, self.backend.geometry)
         files.step = is_rounded * rounding_step(self._density)

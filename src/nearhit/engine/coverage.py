@@ -1,0 +1,101 @@
+"""The options and samples for which a solve may be approximated. All others are solved exactly.
+
+A range is listed only as far as `tests/engine/test_coverage.py` has compared written volumes in it.
+See `journal/decisions/reuse/an-allow-list.md`.
+"""
+
+import math
+from collections.abc import Mapping
+from typing import Any, NamedTuple
+
+import numpy as np
+from msgspec.structs import asdict
+
+from nearhit.engine.error_limits import lacks_views, tv_strength
+from nearhit.engine.incremental import SHORT_SOLVE
+from nearhit.engine.problem import Problem
+from nearhit.lamino.solver.survey import DEFAULT_TV_WEIGHT, DEFAULT_WEIGHTING, Survey
+
+
+class Span(NamedTuple):
+    """The covered values, and words for the others that follow "could change faint features"."""
+
+    least: float
+    most: float
+    others: str = ""
+
+
+ANY_VALUE = frozenset({
+    "angles", "height", "width", "axis", "n", "nz", "padded_height", "padded_width", "period",
+    "wide", "z_offset", "roll", "far_side", "outline",
+    "nonnegative", "tolerance", "cache_must_pay", "settles",
+})  # fmt: skip
+"""The fields of a problem and of its geometry that are covered whatever they hold."""
+MOST_ITERATIONS = 200
+"""Momentum carries errors ever further: at 800, features changed by a fifth."""
+_BESIDE_DENSE_PARTS = "beside parts that are far denser than the rest"
+
+ROUNDING: Mapping[str, Span] = {
+    "tilt": Span(0, 45.5, "at a tilt over 45°"),
+    "range": Span(0, 28, _BESIDE_DENSE_PARTS),
+    "range_if_steep": Span(0, 12, _BESIDE_DENSE_PARTS),
+    "hidden": Span(0, 0.002, "in a light body that the noise or the dense parts may hide"),
+    "lightest_part": Span(0, 1),
+    "tv_weights": Span(0.3, DEFAULT_TV_WEIGHT, "at a --tv-weight over 1 or under 0.3"),
+    "tv_strength": Span(0, 0.1, "in so noisy a scan"),
+    "tv_strength_if_sparse": Span(0, 0.02, "in a noisy scan of few views, or of under half a turn"),
+    "weighting": Span(DEFAULT_WEIGHTING, DEFAULT_WEIGHTING, "at any --weighting but 0.5"),
+    "blur": Span(0, 0, "under --detector-blur"),
+    "rim": Span(0, 0, "under --detector-blur"),
+    "iterations": Span(1, MOST_ITERATIONS, f"in over {MOST_ITERATIONS} iterations"),
+    "offset_scan": Span(False, True),
+    "is_part": Span(False, False),  # only of a backprojection
+    "is_approximate": Span(False, False, "under --approximate-region"),
+}
+"""For hits, and for rounding whose losses are repaid."""
+
+HALF_FLOATS: Mapping[str, Span] = {
+    **ROUNDING,
+    "tilt": Span(9.5, 35.5),
+    "range": Span(0, 14),
+    "hidden": Span(0, 0),
+    "lightest_part": Span(0.04, 1),
+    "tv_weights": Span(DEFAULT_TV_WEIGHT, DEFAULT_TV_WEIGHT),
+    "iterations": Span(SHORT_SOLVE, MOST_ITERATIONS),
+    "offset_scan": Span(False, False),
+}
+"""For increments, and for any other rounding whose losses stay until a refresh."""
+
+_STEEP = 20.5  # degrees; a wide missing cone damps no error
+
+
+def values_of(problem: Problem, survey: Survey, is_approximate: bool = False) -> dict[str, Any]:
+    """All the problem's fields, and the measures of its sample: NaN if the scan doesn't tell."""
+    fields, shades = asdict(problem), survey.shades
+    tilt, densest = abs(math.degrees(problem.geometry.tilt)), max(shades.densest, shades.sharpest)
+    unevenness = _share(densest, shades.faintest)
+    return {
+        **asdict(fields.pop("geometry")),
+        **fields,
+        "tilt": tilt,
+        "range": unevenness,
+        "range_if_steep": unevenness * (tilt > _STEEP),
+        "hidden": shades.hidden and _share(shades.hidden, shades.mean),
+        "lightest_part": shades.lightest_part,
+        "tv_strength": (strength := tv_strength(survey, problem.tv_weights)),
+        "tv_strength_if_sparse": strength * lacks_views(problem.geometry),
+        "is_approximate": is_approximate,
+    }
+
+
+def _share(part: float, whole: float) -> float:
+    return part / whole if whole > 0 else math.nan
+
+
+def first_outside(covered: Mapping[str, Span], values: Mapping[str, Any]) -> Span | None:
+    """The first span that does not hold its value. A value without a span is outside too."""
+    for name in *covered, *(values.keys() - covered.keys() - ANY_VALUE):
+        span = covered.get(name, Span(math.inf, -math.inf, f"at this {name}"))
+        if not span.least <= np.min(values[name]) <= np.max(values[name]) <= span.most:
+            return span
+    return None
