@@ -55,11 +55,11 @@ def node(
     cache_memory: CacheMemory = None,
     secret_file: Annotated[
         Path | None,
-        typer.Option(help="For etcd; or set NEARHIT_SECRET_FILE or NEARHIT_SECRET."),
+        typer.Option(help="For etcd, or another user's cluster; or set NEARHIT_SECRET_FILE."),
     ] = None,
 ) -> None:
     """Join a cluster and serve until SIGTERM drains the node. The same works on every machine."""
-    from nearhit.cluster import cluster_folder, resources
+    from nearhit.cluster import cluster_folder, data_folder, resources
     from nearhit.cluster.handle import SECRET_FILE_VARIABLE, Cluster
     from nearhit.cluster.launch import networks
     from nearhit.cluster.launch import node as this_node
@@ -76,9 +76,10 @@ def node(
     if opened.folder:
         cluster_folder.mark_standing(opened.folder)
     name = name or this_node.default_name()
+    data_folder.check_own(data_dir := data_dir or this_node.default_data_dir(opened, name))
     options = NodeOptions(
         name=name,
-        data_dir=str((data_dir or this_node.default_data_dir(opened, name)).resolve()),
+        data_dir=str(data_dir.resolve()),
         cores=cores or resources.machine_cores(),
         memory=memory,
         cache_memory=cache_memory,

@@ -9,7 +9,7 @@ from typing import BinaryIO
 
 import msgspec
 
-from nearhit import waits
+from nearhit import ownership, waits
 from nearhit.cluster.disk.files import ANOTHER_FOLDER, create_once, draft, make_folder
 from nearhit.cluster.registry.base import check_format
 from nearhit.errors import NearhitError
@@ -49,6 +49,10 @@ def lock(path: Path, busy: str, *, shared: bool = False, patience: float = 0.0) 
             ) from None
 
 
+def check_own(path: Path) -> None:
+    ownership.check_folder(path, "give the node a data folder of your own")
+
+
 @waits.on(waits.FILE)
 def in_use(path: Path, patience: float = 0.0) -> bool:
     """Whether a running node has this data folder."""
@@ -72,14 +76,19 @@ def holds_disk(path: Path, disk: str) -> bool:
 
 @waits.on(waits.FILE)
 class DataFolder:
-    """Makes the folder if need be, and keeps other nodes out of it."""
+    """Makes the folder if need be, and keeps other nodes out of it.
 
-    def __init__(self, path: Path, cluster: str) -> None:
+    A label with the cluster's `former` identity, which gave a quick test of a short secret, is
+    renewed.
+    """
+
+    def __init__(self, path: Path, cluster: str, former: str | None = None) -> None:
         self.path = path
         self._label = path / "disk.json"
         busy = f"a running node uses {path}; give this one its own --name or --data-dir"
         try:
             make_folder(path)
+            check_own(path)
             (path / "logs").mkdir(exist_ok=True)
             self._lock = lock(path / "lock", busy, patience=2.0)
             fresh = msgspec.json.encode(_Label(FORMAT, cluster, os.urandom(8).hex()))
@@ -87,12 +96,14 @@ class DataFolder:
         except (OSError, msgspec.DecodeError) as error:
             raise NearhitError(f"cannot use the data folder {path}: {error}") from None
         check_format(label.format, FORMAT, f"the data folder {path}")
-        if label.cluster != cluster:
+        if label.cluster not in (cluster, former):
             raise NearhitError(
                 f"{path} belongs to another cluster; remove it or use another folder"
             )
         self.disk, self._cluster = label.disk, cluster
         self._read_at = 0, 0
+        if label.cluster != cluster:
+            self._write_label(label.disk)
 
     @property
     def wiped(self) -> bool:
@@ -100,7 +111,10 @@ class DataFolder:
 
     def relabel(self) -> None:
         """Give a copy of another node's folder an identity of its own, if its disk allows."""
-        fresh = msgspec.json.encode(_Label(FORMAT, self._cluster, os.urandom(8).hex()))
+        self._write_label(os.urandom(8).hex())
+
+    def _write_label(self, disk: str) -> None:
+        fresh = msgspec.json.encode(_Label(FORMAT, self._cluster, disk))
         with suppress(OSError), draft(self.path, fresh, durable=True) as source:
             source.replace(self._label)
 

@@ -6,6 +6,7 @@ from contextlib import suppress
 from pathlib import Path
 from typing import Self
 
+from nearhit import ownership
 from nearhit.cluster import cluster_folder
 from nearhit.cluster.disk import nfs
 from nearhit.cluster.membership.member import Member
@@ -24,6 +25,10 @@ SECRET_FILE_VARIABLE = "NEARHIT_SECRET_FILE"
 NODE_VARIABLE = "NEARHIT_NODE"
 _SHORTEST_SECRET = 16
 _LONGEST_SECRET = 4096
+_IF_ANOTHERS = (
+    "use a folder of your own. To add a node to another user's cluster, which lets that user run "
+    "code as you, name its secret with `nearhit node --secret-file`"
+)
 
 
 class Cluster:
@@ -42,11 +47,18 @@ class Cluster:
 
     @classmethod
     def open(
-        cls, place: str | os.PathLike[str], *, create: bool = False, as_it_is: bool = False
+        cls,
+        place: str | os.PathLike[str],
+        *,
+        create: bool = False,
+        as_it_is: bool = False,
+        to_serve: bool = False,
     ) -> Self:
         """Open a folder or an etcd URL. With `create`, a folder need not hold a cluster yet.
 
-        A missing registry is made anew, unless the folder is to be left `as_it_is`.
+        A missing registry is made anew, unless the folder is to be left `as_it_is`. A process that
+        is `to_serve` the cluster, or may `create` it, runs what the secret's holders ask for. So
+        the folder and the secret must be this user's own, unless the user has named that secret.
         """
         spec = os.fspath(place)
         if etcd_url.is_url(spec):
@@ -55,10 +67,12 @@ class Cluster:
             url = etcd_url.parse(spec)
             secret = _given_secret()
             return cls(url.text, LargeValueRegistry(spec, secret), secret, None)
-        folder = Path(spec).expanduser().resolve()
+        folder = (given := Path(spec).expanduser()).resolve()
         nfs.refresh_way_to(folder / cluster_folder.MARKER)
+        if must_be_own := (create or to_serve) and not _is_named(folder / "secret"):
+            ownership.check_folder(given, _IF_ANOTHERS)
         cluster_folder.prepare(folder, create=create)
-        secret = _secret_from(folder / "secret")
+        secret = _secret_from(folder / "secret", must_be_own)
         registry = FolderRegistry(folder / "registry", secret, create=not as_it_is)
         return cls(str(folder), registry, secret, folder)
 
@@ -122,9 +136,18 @@ def _given_secret() -> bytes:
     )
 
 
-def _secret_from(path: Path) -> bytes:
+def _is_named(secret: Path) -> bool:
+    named = os.environ.get(SECRET_FILE_VARIABLE)
+    return bool(named and Path(named).resolve() == secret.resolve())
+
+
+def _secret_from(path: Path, must_be_own: bool = False) -> bytes:
     try:
         with open(path, "rb") as file:
+            if must_be_own:
+                for found in path.lstat(), os.fstat(file.fileno()):
+                    ownership.check_owner(path, found, _IF_ANOTHERS)
+            ownership.check_unexposed(path, os.fstat(file.fileno()))
             return _checked_secret(file.read(_LONGEST_SECRET + 1), str(path))
     except OSError as error:
         raise NearhitError(f"cannot read the cluster secret {path}: {error.strerror}") from None

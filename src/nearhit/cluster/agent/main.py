@@ -161,7 +161,7 @@ class Agent:
 
     def _take_folder(self) -> DataFolder:
         last_user.check_unshared(path := Path(self._options.data_dir), self._cluster.folder)
-        folder = DataFolder(path, self._cluster.identity)
+        folder = DataFolder(path, self._cluster.public_identity, self._cluster.identity)
         last_user.note(folder.path, self._cluster.folder)
         return folder
 

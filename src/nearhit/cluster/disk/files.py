@@ -8,6 +8,7 @@ from pathlib import Path
 
 from nearhit import waits
 from nearhit.cluster.disk import nfs
+from nearhit.ownership import FOLDER_MODE
 
 ANOTHER_FOLDER = (
     "choose a folder on another with --work-dir (for a lasting cluster: DIR or --data-dir)"
@@ -32,7 +33,7 @@ def make_folder(folder: Path) -> None:
     """Make a folder and its parents, so that they survive a power loss."""
     if not folder.is_dir():
         make_folder(folder.parent)
-        folder.mkdir(exist_ok=True)
+        folder.mkdir(FOLDER_MODE, exist_ok=True)
         sync_folder(folder.parent)
 
 

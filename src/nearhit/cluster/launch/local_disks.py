@@ -14,6 +14,7 @@ import socket
 from contextlib import suppress
 from pathlib import Path
 
+from nearhit import ownership
 from nearhit.cluster.cluster_folder import MARKER
 from nearhit.cluster.disk.files import create_once, draft, link_or_copy, make_folder, sync_folder
 from nearhit.cluster.handle import Cluster, Member
@@ -146,6 +147,7 @@ def _home(cluster: Cluster) -> Path | None:
     with suppress(OSError):  # the node will say what is wrong with that disk
         inode = b"%d" % Path(cluster.spec, MARKER).stat().st_ino
         make_folder(home)
+        ownership.check_folder(home, f"name a folder of your own in {DATA_VARIABLE}")
         claim = _NOBODY if any(home.glob("*/state/*/*.pack")) else inode
         if create_once(home / "owner", claim) != inode:
             return home.with_suffix(f".{inode.decode()}")

@@ -93,7 +93,7 @@ def _hide_short_secret(cluster: Cluster) -> None:
 def _main() -> None:
     plan = msgspec.json.decode(sys.argv[1], type=Plan)
     try:
-        run(Cluster.open(plan.cluster), plan.nodes[0])
+        run(Cluster.open(plan.cluster, to_serve=True), plan.nodes[0])
     except NearhitError as error:
         sys.exit(f"error: {error}")
     except KeyboardInterrupt:

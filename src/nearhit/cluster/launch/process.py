@@ -39,7 +39,7 @@ class _Launcher:
     def __init__(self, plan: Plan, answer: int) -> None:
         self._answer = answer
         self._plan = plan
-        self._cluster = Cluster.open(plan.cluster)
+        self._cluster = Cluster.open(plan.cluster, to_serve=True)
         self._agents: dict[int, str] = {}
         self._members: list[Member] = []
         self._reports, self._report = socket.socketpair(type=socket.SOCK_SEQPACKET)

@@ -19,6 +19,7 @@ from pathlib import Path
 
 import msgspec
 
+from nearhit import ownership
 from nearhit.clock import awake
 from nearhit.cluster.disk import nfs
 from nearhit.cluster.launch import tasks
@@ -139,7 +140,8 @@ class _Roll:
         """The group's ranks in order, or none if it has finished already."""
         nfs.refresh_way_to(self._folder)
         try:
-            self._folder.mkdir(exist_ok=True)
+            self._folder.mkdir(ownership.FOLDER_MODE, exist_ok=True)
+            ownership.check_folder(self._folder, "name a folder of your own with --work-dir")
             registry = FolderRegistry(self._folder)
             earlier = registry.get("group")
             if earlier and self._beats(registry):

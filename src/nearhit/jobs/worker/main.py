@@ -52,7 +52,8 @@ def serve(
     assignment: jobs.Assignment, head_start: Callable[[Job], object] = lambda _: None
 ) -> None:
     """`head_start` gives what this process has made ready for the job."""
-    cluster, job, node = Cluster.open(assignment.cluster), assignment.job, assignment.node
+    cluster = Cluster.open(assignment.cluster, to_serve=True)
+    job, node = assignment.job, assignment.node
     limit_heaps(node.cores + 1)
     gc.freeze()  # so that collecting an epoch's remains is quick
     cluster.roster.adopt(assignment.roster)

@@ -5,6 +5,7 @@ from contextlib import ExitStack, contextmanager, suppress
 from functools import partial
 from pathlib import Path
 
+from nearhit import ownership
 from nearhit.cluster.cluster_folder import holds_cluster, marked_standing
 from nearhit.cluster.data_folder import ClusterBusy
 from nearhit.cluster.handle import Cluster
@@ -24,8 +25,12 @@ from nearhit.state.records import LEAST_COPIES, copies_to_keep
 
 
 def work_folder(options: Options) -> Path:
+    """The user has not named its cluster, so nothing is read from another user's."""
     out = Path(options.out).expanduser().absolute()
-    return Path(options.work_dir or f"{out}.work").expanduser()
+    folder = Path(options.work_dir or f"{out}.work").expanduser()
+    if not options.cluster:
+        ownership.check_folder(folder, "name a folder of your own with --work-dir")
+    return folder
 
 
 def awaits_hand_off(folder: Path) -> bool:

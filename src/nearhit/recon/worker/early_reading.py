@@ -73,7 +73,7 @@ class EarlyReading:
     def _serve(self) -> None:
         invitation, node = self._invitation, self._invitation.node
         with ExitStack() as stack:
-            secret = Cluster.open(invitation.cluster).secret
+            secret = Cluster.open(invitation.cluster, to_serve=True).secret
             link = stack.enter_context(Connection.open(invitation.command, secret))
             self.frames.fed_by(link.close)
             link.settimeout(_LONGEST_WAIT)
