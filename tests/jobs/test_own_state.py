@@ -224,4 +224,7 @@ def test_ranks_that_disagree_are_refused(cluster):
 
 def test_a_geometrys_digest_never_changes_since_saves_hold_it():
     geometry = {"tilt": 20.0, "angles": np.arange(3.0), "shape": (np.int32(4), 5)}
-    assert declaring.digest(geometry)[:16] == "8407b168698b2d21"
+    assert [each[:16] for each in declaring.Geometry.of(geometry)] == [
+        "821c3b442ea0920c",
+        "8407b168698b2d21",
+    ]

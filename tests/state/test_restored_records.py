@@ -321,7 +321,7 @@ def test_nor_one_that_began_after_it_had_ended_and_was_forgotten(rig):
     rig.save(rig.new_epoch(), 5)
     restore = back_up(rig)
     discard(rig, JOB)
-    rig.ledger.note_epoch(rig.ledger.read())
+    rig.ledger.note_ended(rig.ledger.read())
     rig.ledger.delete()
     following = rig.ledger.create(b"spec").run
     rig.save(rig.new_epoch(), 3)

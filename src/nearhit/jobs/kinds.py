@@ -23,7 +23,7 @@ DEFAULT_KIND = "nearhit.recon.worker.kind:Reconstruction"
 
 
 class UnknownKind(NearhitError):
-    """This machine lacks the code of a job's kind."""
+    """This machine lacks the code of a job's kind, or that code can't read the job."""
 
 
 class Needs(Protocol):
@@ -152,4 +152,7 @@ def parse_job(stored: bytes) -> Job:
         raise UnknownKind(f"this machine can't load jobs of the kind {kind}: {error}") from None
     if not (isinstance(found, type) and issubclass(found, Job)):
         raise UnknownKind(f"{kind} is no kind of job")
-    return found.load(stored)
+    try:
+        return found.load(stored)
+    except msgspec.DecodeError as error:
+        raise UnknownKind(f"the job's specification can't be read: {error}") from None

@@ -8,6 +8,8 @@ from a backup, so they want a record that names the run and says that it ended o
 An absent record, or one of another run, is no evidence.
 """
 
+import hashlib
+import logging
 import os
 import time
 from collections.abc import Callable, Sequence, Set
@@ -16,16 +18,23 @@ import msgspec
 from msgspec.structs import replace
 
 from nearhit.clock import awake
-from nearhit.cluster.registry.base import Race, Record, Registry, RegistryUnavailable
+from nearhit.cluster.registry.base import Race, Record, Registry, RegistryUnavailable, Unsealed
+from nearhit.cluster.registry.rolling import RollingRecord
+from nearhit.errors import NearhitError
 from nearhit.state import records
 from nearhit.state.errors import Fenced, SaveDelayed, UnknownJob
 from nearhit.state.records import JobRecord, Receipt, Saved, Status
 from nearhit.state.steps import reached
 
+log = logging.getLogger(__name__)
+
 _RECORDS = "ledger/"
 _SPECS = "spec/"
 _FORGOTTEN = "forgotten-epoch"
 """The latest epoch of any job whose record has been deleted."""
+_FORGOTTEN_RUNS = "forgotten-runs"
+"""A digest of each ended run that no record names any more. An old disk may bring it back."""
+_DIGEST_SIZE = 8
 _RETRY_SECONDS = 0.1
 _ENDED_RUNS = 100
 _LOST = "the registry had lost this job's save"
@@ -69,13 +78,31 @@ def may_delete_parts(run: str, epoch: int, record: JobRecord | None) -> bool:
 
 
 def list_jobs(registry: Registry) -> dict[str, JobRecord]:
-    found = {key.removeprefix(_RECORDS): each for key, each in registry.get_all(_RECORDS).items()}
-    return {job: _decoded(job, stored) for job, stored in found.items()}
+    """A record that can't be read is left out, so that it harms only its own job."""
+    try:
+        stored: dict[str, Record | None] = {**registry.get_all(_RECORDS)}
+    except Unsealed:
+        stored = dict.fromkeys(registry.keys(_RECORDS))
+    found = {}
+    for key, each in stored.items():
+        job = key.removeprefix(_RECORDS)
+        try:
+            if each := each or registry.get(key):
+                found[job] = _decoded(job, each)
+        except RegistryUnavailable:
+            raise
+        except NearhitError as error:
+            log.warning("note: %s", error)
+    return found
 
 
 def _decoded(job: str, stored: Record) -> JobRecord:
     record = records.decode(stored.value, JobRecord, f"The record of job {job}")
     return replace(record, version=stored.version)
+
+
+def _digest(run: str) -> bytes:
+    return hashlib.blake2b(run.encode(), digest_size=_DIGEST_SIZE).digest()
 
 
 class Ledger:
@@ -88,10 +115,17 @@ class Ledger:
         self._registry = registry
         self._job = job
         self._patience = patience
+        self._forgotten_runs = RollingRecord(registry, _FORGOTTEN_RUNS)
 
     def read(self) -> JobRecord | None:
         stored = self._registry.get(_RECORDS + self._job)
         return stored and _decoded(self._job, stored)
+
+    def has_ended(self, run: str, record: JobRecord | None) -> bool:
+        """`may_delete`, also for a run that ended before any that the job's `record` names."""
+        if record and run in (record.run, *record.displaced, *record.ended):
+            return may_delete(run, record)
+        return _digest(run) in self._forgotten_runs.read()
 
     def spec(self, record: JobRecord | None = None) -> bytes:
         """That of `record`'s run, or else of the present one."""
@@ -131,7 +165,7 @@ class Ledger:
             if record.status == "done" and after not in (None, record.run):
                 return record
             if not record.needs_state:  # the next epoch fences the earlier run's workers
-                new = JobRecord(run, epoch=record.epoch + 1, ended=_with_its_run(record))
+                new = JobRecord(run, epoch=record.epoch + 1, ended=self._with_its_run(record))
                 record = replace(new, follows_a_finish=record.status == "done")
             if record.run == run:
                 record = replace(record, is_restarted=restart)
@@ -170,7 +204,7 @@ class Ledger:
                 if not (record.needs_state and receipt.is_newer_than(record.saved)):
                     return record
             elif seen and record.run == seen.run:
-                ended = record.ended if record.needs_state else _with_its_run(record)
+                ended = record.ended if record.needs_state else self._with_its_run(record)
                 displaced = sorted({record.run, *record.displaced} - {run, *ended})
                 record = replace(found, epoch=record.epoch, ended=ended, copies=record.copies)
                 record = replace(record, displaced=displaced)
@@ -335,10 +369,24 @@ class Ledger:
 
         return self._change(end)
 
-    def note_epoch(self, record: JobRecord) -> None:
-        """Before it is deleted. An old disk may return, and its run must not look the later."""
+    def note_ended(self, record: JobRecord) -> None:
+        """Before it is deleted. An old disk may return, and its run must not be taken for lost."""
+        self._remember([*record.ended, *record.displaced, record.run])
         if record.epoch > self.forgotten_epoch():
             self._registry.post(_FORGOTTEN, b"%d" % record.epoch)
+
+    def _with_its_run(self, record: JobRecord) -> list[str]:
+        """The latest ended runs, now that the record's own has ended."""
+        ended = [*dict.fromkeys([*record.ended, *record.displaced, record.run])]
+        self._remember(ended[:-_ENDED_RUNS])
+        return ended[-_ENDED_RUNS:]
+
+    def _remember(self, ended: list[str]) -> None:
+        def add(known: bytes) -> bytes:
+            return known + b"".join(each for each in map(_digest, ended) if each not in known)
+
+        if ended:
+            self._forgotten_runs.change(add)
 
     def forgotten_epoch(self) -> int:
         def attempt() -> bool:
@@ -375,6 +423,7 @@ class Ledger:
                 outcome.append(after)
                 return True
             value = msgspec.json.encode(replace(after, version=0))
+            _decoded(self._job, Record(0, value))  # or no later change could read it
             if not self._registry.swap(_RECORDS + self._job, before.version, value):
                 return False
             outcome.append(replace(after, version=before.version + 1))
@@ -397,7 +446,3 @@ class Ledger:
 
     def _unknown(self) -> UnknownJob:
         return UnknownJob(f"This cluster has no job {self._job}")
-
-
-def _with_its_run(record: JobRecord) -> list[str]:
-    return [*dict.fromkeys([*record.ended, *record.displaced, record.run])][-_ENDED_RUNS:]

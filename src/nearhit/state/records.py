@@ -208,6 +208,6 @@ def decode(data: bytes | bytearray, kind: type[Document], what: str) -> Document
     """Parse a stored JSON document, refusing one in a format that this version doesn't know."""
     try:
         check_format(msgspec.json.decode(data, type=_Versioned).format, FORMAT, what)
-        return msgspec.json.decode(data, type=kind)
+        return msgspec.json.decode(data, type=kind, strict=False)  # 0.6.0 could store 3.0 for 3
     except msgspec.DecodeError as error:
         raise NearhitError(f"{what} is damaged: {error}") from None

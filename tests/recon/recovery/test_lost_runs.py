@@ -1,6 +1,7 @@
 """A run that only the disks know replaces a saved one only if it can't be refused afterwards."""
 
 from contextlib import closing
+from functools import partial
 from types import SimpleNamespace
 from unittest.mock import MagicMock
 
@@ -13,6 +14,7 @@ from nearhit.recon.command import finding
 from nearhit.recon.job.findings import Alias, Findings
 from nearhit.recon.queue import lost_runs
 from nearhit.scans.volumes import staging
+from nearhit.state.saves.run_choice import choose_run
 from tests.state.rig import JOB, Rig, recall
 
 
@@ -24,10 +26,13 @@ def test_an_earlier_releases_run_does_not_displace_a_saved_one(tmp_path, monkeyp
         Findings(rig.registry, lost := rig.ledger.read().run).alias.keep(Alias(JOB, b""))
         rig.save(rig.new_epoch(), 50)
         rig.ledger.delete()
-        assert finding.choose_run(rig, recall(rig), None)[0].run == lost
+        assert choose_run(recall(rig), None)[0].run == lost
         rig.ledger.create(b"spec")
         rig.save(rig.new_epoch(), 5)
-        chosen, _ = finding.choose_run(rig, recall(rig), rig.ledger.read())
+        disks = recall(rig)
+        chosen, _ = choose_run(
+            disks, rig.ledger.read(), is_sound=partial(finding.is_known_sound, disks)
+        )
     assert (chosen and chosen.run) == (lost if is_sound else None)
 
 

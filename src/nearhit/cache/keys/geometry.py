@@ -16,19 +16,26 @@ def identity_of(*parts: object) -> bytes:
     return digest(*parts, cached=_not_derived)
 
 
+def lasting_identity_of(*parts: object) -> bytes:
+    """The same for saves, which outlive a process. It skips cached values that aren't plain."""
+    return digest(*parts, cached=lambda record: _not_derived(record, False))
+
+
 def seed_of(*parts: object) -> int:
     """For keys. Ranks add theirs up, so it must not depend on what each has cached."""
     return int.from_bytes(digest(*parts, cached=lambda _: {})[:8], "little")
 
 
 @unless_reading
-def _not_derived(record: Any) -> dict[str, bytes]:
+def _not_derived(record: Any, is_wary: bool = True) -> dict[str, bytes]:
     """Digests of the cached values that may have been assigned, or changed in place."""
-    found = {}
+    found, identity = {}, identity_of if is_wary else lasting_identity_of
     for name, value in cached_values(record).items():
         try:
-            found[name] = identity_of(value)
+            found[name] = identity(value)
         except NearhitError:
+            if not is_wary:
+                continue
             found[name] = os.urandom(16)
             log.warning(
                 "this client shares no results, since the geometry's %s.%s is not plain data. "
@@ -38,6 +45,6 @@ def _not_derived(record: Any) -> dict[str, bytes]:
             )
             continue
         with suppress(Exception):  # the user's function may expect the value to be assigned
-            if identity_of(unpacked(getattr(type(record), name).func(record))) == found[name]:
+            if identity(unpacked(getattr(type(record), name).func(record))) == found[name]:
                 del found[name]
     return found

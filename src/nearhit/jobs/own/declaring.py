@@ -6,12 +6,14 @@ import operator
 import re
 from collections.abc import Collection, Sequence
 from dataclasses import dataclass
-from typing import Any
+from typing import Any, NamedTuple, Self
 
 import msgspec
 import numpy as np
 from numpy.typing import DTypeLike
 
+from nearhit import checking
+from nearhit.cache.keys.geometry import lasting_identity_of
 from nearhit.errors import NearhitError
 from nearhit.state.arrays import Array, Rows, Saves, Shape
 from nearhit.state.packs import EXTENT_SIZE
@@ -39,6 +41,13 @@ class _RowsInTiles(Rows):
         return self.tiles
 
 
+def whole_number(name: str, value: Any, least: int) -> int:
+    """A file of parameters may give 80 as 80.0, and h5py as one of NumPy's numbers."""
+    if (number := checking.number(name, value)) % 1 or not least <= number < 1 << 62:
+        raise checking.BadArgument(f"{name} must be a whole number from {least} on, not {value!r}")
+    return int(number)
+
+
 def declared(
     name: str, shape: int | Sequence[int], dtype: DTypeLike, axis: int, save: str, ranks: int
 ) -> Array:
@@ -46,7 +55,11 @@ def declared(
         raise NearhitError(f"an array's name takes up to 64 letters, digits or _, not {name!r}")
     if save not in (kinds := [each.value for each in Saves]):
         raise NearhitError(f"save= must be one of {', '.join(kinds)}, not {save!r}")
-    sizes, kind = tuple(map(operator.index, np.atleast_1d(shape))), np.dtype(dtype)
+    try:
+        sizes, kind = tuple(map(operator.index, np.atleast_1d(shape))), np.dtype(dtype)
+        axis = operator.index(axis)
+    except (TypeError, ValueError) as error:
+        raise NearhitError(f"{name} needs whole numbers and a NumPy type: {error}") from None
     if not sizes or min(sizes) < 1 or not -len(sizes) <= axis < len(sizes):
         raise NearhitError(f"{name} needs positive sizes and an axis {axis}, but has {sizes}")
     if kind.kind not in "biufc" or EXTENT_SIZE % kind.itemsize:
@@ -65,9 +78,19 @@ def _tiles(shape: Shape, itemsize: int, axis: int, ranks: int) -> Shape:
     return tuple(grid)
 
 
-def digest(geometry: object) -> str:
-    """It is stored, so it must be the same in every release."""
+class Geometry(NamedTuple):
+    """The digests by which saves name a geometry. They must be the same in every release."""
 
+    digest: str
+    of_fields: str | None
+    """What 0.6.0 stored, which misses a record's class and all that isn't one of its fields."""
+
+    @classmethod
+    def of(cls, geometry: object) -> Self:
+        return cls(lasting_identity_of(geometry).hex(), _digest_of_fields(geometry))
+
+
+def _digest_of_fields(geometry: object) -> str | None:
     def plain(value: object) -> object:
         if isinstance(value, np.generic):
             return value.item()
@@ -79,18 +102,18 @@ def digest(geometry: object) -> str:
 
     try:
         encoded = msgspec.msgpack.encode(geometry, enc_hook=plain, order="sorted")
-    except (TypeError, OverflowError) as error:
-        raise NearhitError(f"the geometry must be plain data: {error}") from None
+    except (TypeError, ValueError, OverflowError):
+        return None
     return hashlib.sha256(encoded).hexdigest()
 
 
 def encoded(notes: Notes) -> bytes:
     """Only values that come back as they are, types included, or a resumed solve might differ."""
     for name, value in notes.values.items():
-        if not (type(name) is str and _is_plain(value)):
+        if not (type(name) is str and _is_plain([name, value])):
             raise NearhitError(
                 f"values[{name!r}] can't be saved as it is. Use Python's own numbers, text, bytes "
-                "and lists of those, such as float(t), or an array"
+                "and lists of those, such as float(t) or os.fsencode(path), or an array"
             )
     return msgspec.msgpack.encode(notes)
 
@@ -100,13 +123,15 @@ def _is_plain(value: object) -> bool:
         return all(map(_is_plain, value))
     if type(value) is int:
         return -(1 << 63) <= value < 1 << 64
-    return value is None or type(value) in (bool, float, str, bytes)
+    if type(value) is str:
+        return not re.search(r"[\ud800-\udfff]", value)  # as a name that isn't UTF-8 has
+    return value is None or type(value) in (bool, float, bytes)
 
 
-def values_of(manifest: Manifest, geometry: str, arrays: Collection[Array]) -> dict[str, Any]:
+def values_of(manifest: Manifest, geometry: Geometry, arrays: Collection[Array]) -> dict[str, Any]:
     """Refuses a save of another geometry, or of other arrays."""
     notes = msgspec.msgpack.decode(manifest.meta, type=Notes)
-    if notes.geometry != geometry:
+    if notes.geometry not in geometry:
         raise NearhitError(f"The save of iteration {manifest.iteration} has another geometry")
     tiling.as_saved(manifest, arrays)
     if others := sorted(tiling.names_in(manifest) - {array.name for array in arrays}):

@@ -21,6 +21,7 @@ class OwnSolver(Job):
     name: str
     iterations: int = 0
     kind: str = f"{__name__}:OwnSolver"
+    home: str = ""
     most_nodes = 0
 
     def __post_init__(self) -> None:

@@ -80,12 +80,12 @@ class Ranks:
         failure: Exception | None = None
         try:
             result = task()
-        except (NearhitError, OSError, MeshBroken) as error:
-            self.mesh.end(str(failure := error))
+        except Exception as error:
+            self.mesh.end(_text_of(failure := error))
         if not self._group.allreduce(np.array([failure is not None], np.int64))[0]:
             return result
         # Those that only saw the mesh end come last. Of them, the leader knows most.
-        mine = failure and (isinstance(failure, MeshBroken), self.rank, str(failure))
+        mine = failure and (isinstance(failure, MeshBroken), self.rank, _text_of(failure))
         *_, text = min(filter(None, self.of_all(mine, tuple[bool, int, str] | None)))
         self.mesh.end(text)
         raise NearhitError(text) from failure
@@ -96,3 +96,9 @@ class Ranks:
             self.listener.close()
         if together and isinstance(self._group, MpiGroup):
             self._group.close()
+
+
+def _text_of(error: Exception) -> str:
+    """Text that can be sent, whatever the error holds."""
+    is_expected = isinstance(error, NearhitError | OSError | MeshBroken)
+    return (str(error) if is_expected else repr(error)).encode(errors="backslashreplace").decode()

@@ -17,7 +17,11 @@ from nearhit.state.records import JobRecord, Manifest
 from nearhit.state.saves.copies import Copies
 from nearhit.state.saves.placement import Placement, live_disks
 from nearhit.state.saves.recall import Recall
+from nearhit.state.saves.run_choice import choose_run
 from nearhit.wire import Address
+
+Check = Callable[[Manifest], object]
+"""Raises `NearhitError` for the save of another problem."""
 
 
 class Registration:
@@ -30,11 +34,11 @@ class Registration:
         self._record: JobRecord | None = None
         self._held_runs: set[str] = set()
 
-    def begin(self, check: Callable[[Manifest], object], copies: int | None) -> JobRecord:
+    def begin(self, check: Check, copies: int | None) -> JobRecord:
         """Raise the epoch, which fences any earlier launch, unless its last save fails `check`."""
-        ledger, seen = self._records.ledger, self._latest_record()
-        if seen and seen.needs_state and seen.saved:
-            self._check(seen, check)
+        ledger, seen = self._records.ledger, self._latest_record(check)
+        if seen and seen.needs_state and (refusal := self._refusal(seen, check)):
+            raise refusal
         record = ledger.create(msgspec.json.encode(self._solver), copies=copies)
         if not (raised := ledger.raise_epoch(record, b"")):
             raise Fenced(f"Another launch of the job {self._solver.name} has just begun")
@@ -57,25 +61,29 @@ class Registration:
         self._records.ledger.set_status(self._record.epoch, "done", run=self._record.run)
         submit.tidy_up(self._cluster, self.job, is_standing=True, held=self._held_runs)
 
-    def _latest_record(self) -> JobRecord | None:
+    def _latest_record(self, check: Check) -> JobRecord | None:
         """With the furthest save that the disks hold, in case the registry has gone back."""
         disks = Recall(self._cluster, self.job, submit.nodes_up(self._cluster))
-        self._held_runs, record = disks.runs, self._records.ledger.read()
-        later, record = disks.later_runs(record), record and disks.catch_up(record)
-        reached = (record.saved_iteration or 0) if record and record.needs_state else 0
-        if further := [run for run in later if (run.saved_iteration or 0) > reached]:
-            self._records.ledger.store_spec(msgspec.json.encode(self._solver), JobRecord(""))
-            return disks.adopt(further[0].run, record)
+        self._held_runs, ledger = disks.runs, self._records.ledger
+        lost, record = choose_run(disks, ledger.read(), lambda run: bool(self._refusal(run, check)))
+        if lost:
+            ledger.store_spec(msgspec.json.encode(self._solver), JobRecord(""))
+            return disks.adopt(lost.run, record)
         return record
 
-    def _check(self, record: JobRecord, check: Callable[[Manifest], object]) -> None:
+    def _refusal(self, record: JobRecord, check: Check) -> NearhitError | None:
         """A save that can't be read now is checked when it is loaded."""
         cluster = self._cluster
-        assert record.saved
+        if not record.saved:
+            return None
         peers = Peers(cluster.secret, record.run, None)
         try:
             copies = Copies(peers, Placement(live_disks(cluster.members())), cluster.folder)
             manifest = copies.manifest(record.saved)
         except (NearhitError, OSError):
-            return
-        check(manifest)
+            return None
+        try:
+            check(manifest)
+        except NearhitError as refusal:
+            return refusal
+        return None

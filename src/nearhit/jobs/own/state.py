@@ -7,19 +7,22 @@ import logging
 import operator
 import os
 import threading
+from collections import deque
 from collections.abc import Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import ExitStack
+from contextlib import ExitStack, contextmanager, suppress
 from pathlib import Path
 from typing import Any, Literal, Self
 
 import numpy as np
+import xxhash
+from numpy.lib.array_utils import byte_bounds
 from numpy.typing import DTypeLike
 
 from nearhit.cluster import data_folder
 from nearhit.cluster.handle import Cluster, Member
 from nearhit.cluster.resources import machine_identity, parse_size, size_text
-from nearhit.errors import NearhitError
+from nearhit.errors import NearhitError, check_recordable
 from nearhit.jobs.client import reaching, submit
 from nearhit.jobs.own import declaring
 from nearhit.jobs.own.kind import OwnSolver
@@ -34,6 +37,7 @@ from nearhit.state.offload.pager import Pager
 from nearhit.state.records import LEAST_COPIES, JobRecord, Manifest
 from nearhit.state.saves import tiling
 from nearhit.state.saves.saver import Saver
+from nearhit.team.mesh import MeshBroken
 
 log = logging.getLogger("nearhit.state")
 
@@ -74,9 +78,7 @@ def open_state(
     ranks = Ranks(communicator)
     try:
         state = ranks.together(
-            lambda: State(
-                cluster, ranks, OwnSolver(job, iterations), geometry, memory, copies, scratch
-            )
+            lambda: State(cluster, ranks, job, iterations, geometry, memory, copies, scratch)
         )
         ranks.connect(state.host, state.secret)
     except BaseException:
@@ -92,24 +94,29 @@ class State:
         self,
         cluster: Cluster | str | os.PathLike[str],
         ranks: Ranks,
-        solver: OwnSolver,
+        job: str,
+        iterations: int,
         geometry: object,
         memory: int | str | None,
         copies: int | None,
         scratch: str | os.PathLike[str] | None,
     ) -> None:
-        if not (solver.name and isinstance(solver.name, str)):
-            raise NearhitError(f"job= must be a name, not {solver.name!r}")
-        if copies is not None and copies < LEAST_COPIES:
-            raise NearhitError(f"copies= must be at least {LEAST_COPIES}, not {copies}")
-        self._memory = parse_size(memory) if isinstance(memory, str) else memory
+        if not (isinstance(job, str) and job):
+            raise NearhitError(f"job= must be a name, not {job!r}")
+        check_recordable(job := str(job))
+        iterations = declaring.whole_number("iterations=", iterations or 0, 0)
+        if copies is not None:
+            copies = declaring.whole_number("copies=", copies, LEAST_COPIES)
+        memory = parse_size(memory) if isinstance(memory, str) else memory
+        self._memory = None if memory is None else declaring.whole_number("memory=", memory, 0)
         if self._memory is not None and self._memory < LEAST_MEMORY:
             raise NearhitError(f"memory= must be at least {size_text(LEAST_MEMORY)}")
         self.values: dict[str, Any] = {}
         """Python's own numbers, text and lists. The first rank's are saved, and all get them."""
         self._cluster = cluster if isinstance(cluster, Cluster) else Cluster.open(cluster)
-        self._ranks, self._name, self._copies = ranks, solver.name, copies
-        self._geometry = declaring.digest(geometry)
+        self._ranks, self._name, self._copies = ranks, job, copies
+        self._geometry = declaring.Geometry.of(geometry)
+        solver = OwnSolver(job, iterations, home=str(self._cluster.folder or ""))
         self._registration = Registration(self._cluster, solver)
         if not ranks.rank:
             reaching.check_releases(self._cluster)
@@ -129,7 +136,7 @@ class State:
         room = self._memory and self._memory - _BANDS_IN_MEMORY * self._band_bytes
         self._exits = ExitStack()
         folder = Path(scratch or Path(self._node.data_dir, "scratch"))
-        self._pager = self._exits.enter_context(Pager(folder, room))
+        self._pager = self._exits.enter_context(Pager(folder, room, is_strict=True))
         self._arrays = NodeArrays(self._pager, ranks.size, ranks.rank)
         self._declared: list[tuple[Array, np.ndarray]] = []
         self._threads = min(len(os.sched_getaffinity(0)), _MOST_THREADS)
@@ -137,6 +144,9 @@ class State:
         self._saving: Saving | None = None
         self._first = self._last = 0
         """The iterations that were loaded, and last given to `save`."""
+        self._commits_before_last = 0
+        self._frozen: dict[str, int] = {}
+        """The checksums of the arrays that are saved once, from the first save or load on."""
         self._is_over, self._is_closed, self._notice = False, False, ""
 
     def array(
@@ -158,7 +168,8 @@ class State:
             raise NearhitError(f"there is already an array named {name}")
         if self._saving and array.saves is not Saves.NEVER:
             raise NearhitError(f"{name} is saved, so ask for it before resume()")
-        self._declared.append((array, values := self._arrays.allocate(array)))
+        values = self._arrays.allocate(array).view()  # the caller may give theirs another shape
+        self._declared.append((array, values))
         return values
 
     def rows(self, values: np.ndarray) -> slice:
@@ -178,23 +189,38 @@ class State:
         count, paged = len(arrays[0]), [*filter(self._pager.is_offloaded, arrays)]
         if paged and self._is_closed:
             raise NearhitError("bands() works only inside the state's `with` block")
-        row = sum(each.nbytes for each in paged) // max(count, 1)
-        cuts = batches(count, max(self._band_bytes // row - 2 * halo, 1) if row else count)
+        rows, ahead = self._band_of(paged, halo) if paged else (count, 0)
+        cuts = batches(count, rows)
 
         def views(rows: slice) -> list[np.ndarray]:
             return [each[max(rows.start - halo, 0) : rows.stop + halo] for each in paged]
 
-        try:
-            yield from self._pager.stream(cuts, views, _BANDS_AHEAD)
-        except TransferFailed as error:
-            raise TransferFailed(f"{error}. Or were the arrays changed outside bands()?") from None
+        with _hinting_at_bands():
+            yield from self._pager.stream(cuts, views, ahead)
+
+    def _band_of(self, paged: list[np.ndarray], halo: int) -> tuple[int, int]:
+        """A band's rows, and how many bands are read ahead.
+
+        All that lies between a band's first and last byte comes into memory.
+        """
+        bounds = (byte_bounds(each[: 1 + 2 * halo]) for each in paged)
+        least, step = sum(high - low for low, high in bounds), sum(abs(a.strides[0]) for a in paged)
+        if least <= self._band_bytes:
+            return 1 + (self._band_bytes - least) // max(step, 1), _BANDS_AHEAD
+        if least > _BANDS_SHARE * (self._memory or 0):
+            raise NearhitError(
+                f"one row of these arrays spans {size_text(least)} with its halo, so bands() needs "
+                f"memory= of {size_text(int(least / _BANDS_SHARE))}. Or pass a view with smaller "
+                "rows, along the axis that comes first in memory"
+            )
+        return 1, 0
 
     def resume(self) -> int:
         """Fill the arrays and `values` from the last save, and return its iteration, or else 0."""
         if self._saving or self._is_over:
             raise NearhitError("resume() is called once, after asking for the arrays")
         described = [(tiling.described(each), each.saves.value) for each in self._saved_arrays]
-        said = declaring.digest([self._name, self._geometry, described])
+        said = declaring.Geometry.of([self._name, self._geometry.digest, described]).digest
         if len(set(self._ranks.of_all(said, str))) > 1:
             raise NearhitError("the ranks differ in their job, geometry or saved arrays")
         if not any(each.saves is Saves.ALWAYS for each in self._saved_arrays):
@@ -214,7 +240,7 @@ class State:
     def finish(self) -> None:
         """Delete the saves, once the results are safe. The next launch begins from nothing."""
         saving = self._running()
-        self._ranks.together(lambda: None)  # every rank has got so far
+        self._ranks.together(self._verify_offloaded)  # and every rank has got so far
         self._saver.close()
         self._ranks.together(saving.wait_until_idle)
         self._is_over = True
@@ -227,10 +253,8 @@ class State:
         """The saves stay. After an exception it doesn't wait, since other ranks may be gone."""
         with self._exits:
             try:
-                if not kind and self._last and not (self._is_over or self._ranks.mesh.ending):
-                    self._require_the_last_save()
-                elif not kind:
-                    self._ranks.together(lambda: None)
+                if not kind:
+                    self._ranks.together(lambda: None if self._is_over else self._check_the_end())
             finally:
                 self._is_over = self._is_closed = True
                 self._ranks.close(together=not kind)
@@ -277,23 +301,46 @@ class State:
             ) from None
 
     def _freeze(self) -> None:
-        for part in self._arrays.saved(Saves.ONCE):
-            part.values.flags.writeable = False
+        """A view that the caller took earlier stays writable, so each later save compares."""
+        for array, values in self._declared:
+            if array.saves is Saves.ONCE:
+                values.flags.writeable, checksum = False, xxhash.xxh3_64()
+                for piece in self._pieces(self._arrays.values(array)):
+                    checksum.update(piece.data)
+                if self._frozen.setdefault(array.name, now := checksum.intdigest()) != now:
+                    raise NearhitError(
+                        f"{array.name} is saved once, but has changed since its first save or load"
+                    )
+
+    def _pieces(self, whole: np.ndarray) -> Iterator[np.ndarray]:
+        """The bytes of an array in order, each piece verified if it comes from the disk."""
+        flat = whole.ravel(order="K").view(np.uint8)
+        pieces = [flat[cut] for cut in batches(flat.size, self._band_bytes or flat.size)]
+        with _hinting_at_bands():
+            yield from self._pager.stream(pieces, lambda piece: [piece], _BANDS_AHEAD)
+
+    def _verify_offloaded(self) -> None:
+        """The program may have taken its results from outside `bands`, where nothing checks."""
+        for _, values in self._declared:
+            if self._pager.is_offloaded(values):
+                deque(self._pieces(values), maxlen=0)
 
     def _save(self, iteration: int) -> None:
         saving, mesh = self._running(), self._ranks.mesh
         if iteration < (least := max(self._last + 1, self._first)):
             raise NearhitError(f"save() takes rising iterations: {least} or more, not {iteration}")
         notes = (
-            b"" if mesh.rank else declaring.encoded(declaring.Notes(self._geometry, self.values))
+            b""
+            if mesh.rank
+            else declaring.encoded(declaring.Notes(self._geometry.digest, self.values))
         )
         self._wait()
+        self._freeze()
         order = Order.NONE if mesh.rank else saving.decide(iteration, urgent=True)
         leaders, ordered = mesh.share((iteration, int(order)), tuple[int, int])
         if leaders != iteration:
             raise NearhitError(f"the ranks differ in their iterations: {leaders} and {iteration}")
-        self._last = iteration
-        self._freeze()
+        self._last, self._commits_before_last = iteration, len(saving.confirmed)
         if ordered:
             saving.start(iteration, Order(ordered), notes, self._pool)
         self._warn()
@@ -310,15 +357,20 @@ class State:
         if self._notice not in ("", before):
             log.warning("job %s: %s", self._name, self._notice)
 
-    def _require_the_last_save(self) -> None:
-        def check() -> None:
-            if (saved := self._wait()) != self._last and not self._ranks.rank:
-                last = "no save" if saved is None else f"that of iteration {saved}"
+    def _check_the_end(self) -> None:
+        """Raise unless the last save was committed, and all that was read from the disk sound."""
+        mesh = self._ranks.mesh
+        if self._last:
+            with suppress(MeshBroken):  # it may have ended after that save
+                self._wait()
+            confirmed = self._running().confirmed
+            if len(confirmed) <= self._commits_before_last and not mesh.rank:
+                last = f"that of iteration {max(confirmed)}" if confirmed else "no save"
+                why = mesh.ending.reason if mesh.ending else self._notice
                 raise NearhitError(
-                    f"iteration {self._last} was not saved, and the job has {last}: {self._notice}"
+                    f"iteration {self._last} was not saved, and this launch had {last}: {why}"
                 )
-
-        self._ranks.together(check)
+        self._verify_offloaded()
 
     def _keep_up(self) -> None:
         """After each save, tell `jobs list`, and learn of nodes that have come or gone."""
@@ -329,6 +381,14 @@ class State:
                 self._saver.follow_the_nodes()
                 if not self._ranks.rank:
                     self._registration.post(seen)
+
+
+@contextmanager
+def _hinting_at_bands() -> Iterator[None]:
+    try:
+        yield
+    except TransferFailed as error:
+        raise TransferFailed(f"{error}. Or were the arrays changed outside bands()?") from None
 
 
 def _is_own_disk(node: Member) -> bool:

@@ -155,7 +155,7 @@ def forget_old_jobs(cluster: Cluster) -> None:
         if (age >= KEPT_IF_AWAITED or not awaited) and ledger.read() == record:
             with suppress(UnknownJob):
                 discard(cluster, job, record.run)
-                ledger.note_epoch(record)
+                ledger.note_ended(record)
                 _forget(cluster, job)
 
 

@@ -8,7 +8,9 @@ from functools import cache, cached_property
 from msgspec.structs import replace
 
 from nearhit.cluster.handle import Cluster, Member
+from nearhit.cluster.registry.base import RegistryUnavailable
 from nearhit.cluster.resources import size_text
+from nearhit.errors import NearhitError
 from nearhit.jobs.kinds import Job, Sizing, UnknownKind, load_job
 from nearhit.jobs.queue import line, room
 from nearhit.jobs.queue.line import Ticket
@@ -27,7 +29,12 @@ class Placing:
         """What the head of the queue lacks, in words for the user."""
 
     def is_running(self, job: str) -> bool:
-        record = Ledger(self._cluster.registry, job).read()
+        try:
+            record = Ledger(self._cluster.registry, job).read()
+        except RegistryUnavailable:
+            raise
+        except NearhitError:
+            return False  # a record that can't be read must not hold up the queue
         return record is not None and record.status == "running"
 
     def described(self, ticket: Ticket) -> Ticket:

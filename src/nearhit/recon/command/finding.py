@@ -2,6 +2,7 @@
 
 from collections.abc import Sequence
 from contextlib import suppress
+from functools import partial
 from typing import NamedTuple
 
 from nearhit.cluster.handle import Cluster
@@ -17,7 +18,7 @@ from nearhit.recon.job.options import Options
 from nearhit.recon.job.run_report import RunReport
 from nearhit.recon.job.spec import JobSpec
 from nearhit.recon.queue.lost_finish import note_if_finished
-from nearhit.recon.queue.lost_runs import is_whole, saved_spec
+from nearhit.recon.queue.lost_runs import saved_spec
 from nearhit.recon.upgrade import formats
 from nearhit.scans.volumes import staging
 from nearhit.scans.volumes.spec import VolumeSpec
@@ -25,6 +26,7 @@ from nearhit.state.errors import UnknownJob
 from nearhit.state.ledger import Ledger, list_jobs
 from nearhit.state.records import JobRecord
 from nearhit.state.saves.recall import Recall
+from nearhit.state.saves.run_choice import choose_run
 
 
 class Found(NamedTuple):
@@ -83,7 +85,7 @@ def _read(cluster: Cluster, asked: Asked, options: Options) -> tuple[str, JobRec
     if is_unknown and aliases.restore(cluster, asked, _unrecorded(cluster, disks)):
         job = asked.find(records := list_jobs(cluster.registry))
         disks = Recall(cluster, job, solving_nodes(cluster))
-    lost, record = choose_run(cluster, disks, records.get(job))
+    lost, record = choose_run(disks, records.get(job), is_sound=partial(is_known_sound, disks))
     # Adopting stops a job. One that has a command goes over as it runs, once this has joined it.
     is_running = record and record.status == "running" and not options.restart
     if lost and not (is_running and conflicts.has_a_command(cluster, job)):
@@ -96,19 +98,9 @@ def _unrecorded(cluster: Cluster, disks: Recall) -> set[str]:
     return {job for job in disks.other_jobs if not Ledger(cluster.registry, job).read()}
 
 
-def choose_run(
-    cluster: Cluster, disks: Recall, record: JobRecord | None
-) -> tuple[JobRecord | None, JobRecord | None]:
-    """The lost run that is to replace the recorded one, if any, and the record as it now is."""
-    later = disks.later_runs(record)
-    whole = [each for each in later if is_whole(cluster, each)]
-    now = record and disks.catch_up(record)
-    own = now if whole and now and now.needs_state and is_whole(cluster, now) else None
-    if own and own.saved:  # an earlier release's run may have a fault, so `LateDisks` reviews it
-        specs = ((each, saved_spec(disks, each.run)) for each in whole)
-        whole = [each for each, spec in specs if spec and spec.is_known_sound]
-    run = decisions.run_to_adopt(now, own, later, whole)
-    return next((each for each in later if each.run == run), None), now
+def is_known_sound(disks: Recall, lost: JobRecord) -> bool:
+    """An earlier release's run may have a fault, so `LateDisks` reviews it."""
+    return bool((spec := saved_spec(disks, lost.run)) and spec.is_known_sound)
 
 
 def _report_of(found: Found, job_records: JobRecords) -> RunReport | None:

@@ -9,7 +9,7 @@ from nearhit.cluster.handle import Cluster
 from nearhit.jobs.kinds import DEFAULT_KIND, UnknownKind, kind_of, parse_job
 from nearhit.jobs.queue.line import Priority
 from nearhit.jobs.queue.liveness import Standing, standings
-from nearhit.jobs.records import JobRecords
+from nearhit.jobs.records import JobRecords, Progress
 from nearhit.state.errors import UnknownJob
 
 
@@ -52,11 +52,17 @@ def _listed(job_records: JobRecords, standing: Standing) -> ListedJob:
         except UnknownKind as error:
             row.notice = str(error)
             return row
-    if not place and (progress := job_records.progress.peek()):
+    if not place and (progress := _progress(job_records)):
         row.iteration = max(row.iteration, progress.iteration)
         asked = None if status == "running" and progress.beat else job_records.length(record).peek()
         row.iterations = asked or progress.iterations or row.iterations
     return row
+
+
+def _progress(job_records: JobRecords) -> Progress | None:
+    with suppress(msgspec.DecodeError):
+        return job_records.progress.peek()
+    return None
 
 
 def _add_specification(row: ListedJob, job_records: JobRecords, standing: Standing) -> None:

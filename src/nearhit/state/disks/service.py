@@ -18,7 +18,7 @@ from nearhit.state.disks.peers import Peers, cause
 from nearhit.state.disks.protocol import Done, Refused, Request, Working
 from nearhit.state.disks.store import PackStore, handoff_store, runs_in, shared_stores
 from nearhit.state.errors import Fenced
-from nearhit.state.ledger import Ledger, job_of, may_delete
+from nearhit.state.ledger import Ledger, job_of
 from nearhit.state.packs import BLOCK_SIZE, PAGE, Block, aligned_buffer
 from nearhit.wire.connection import Connection
 from nearhit.wire.frames import WireError
@@ -60,7 +60,8 @@ class StateService:
                 protocol.send(connection, Refused(cause(error), isinstance(error, Fenced)))
 
     def sweep(self, run: str) -> None:
-        if may_delete(run, Ledger(self._cluster.registry, job_of(run)).read()):
+        ledger = Ledger(self._cluster.registry, job_of(run))
+        if ledger.has_ended(run, ledger.read()):
             self._discard(run)
 
     def _discard(self, run: str) -> None:

@@ -55,6 +55,10 @@ class CheckedFile:
         for number, content in _contents(buffer, pieces):
             self._checksums[number] = xxhash.xxh3_64_intdigest(content)
 
+    def has_noted(self, pieces: Pieces) -> np.ndarray:
+        """For each, whether it has ever been written."""
+        return self._checksums[pieces[:, -1]].astype(bool)
+
     def verify(self, buffer: memoryview, pieces: Pieces) -> None:
         """Calls `on_damage` unless they are as last noted, or zeros if they never were."""
         if not all(self._is_sound(*each) for each in _contents(buffer, pieces)):

@@ -46,10 +46,15 @@ class Mapping:
     CPU time. For each, `pins` counts its present users and `wanted` has it if one is coming.
     `moves` has its latest read or eviction, which must end before it is used or moved again.
 
+    If it `is_strict`, a page changes only while it has a user, except when it is first filled.
+
     Pipelines move the same file in rows of `pitch` bytes, and pass the mapping by.
     """
 
-    def __init__(self, file: CheckedFile, size: int, resident: int, pitch: int) -> None:
+    def __init__(
+        self, file: CheckedFile, size: int, resident: int, pitch: int, is_strict: bool = False
+    ) -> None:
+        self._is_strict = is_strict
         self.file, self.pitch, self.size = file, pitch, size - resident
         file.cut(self.size // pitch + self.size // HUGE_PAGE + 1)
         self.pins = [0] * -(-self.size // HUGE_PAGE)
@@ -101,7 +106,9 @@ class Mapping:
             for offset in range(start, stop, _READ_AHEAD):  # before Linux 5.14
                 os.posix_fadvise(self.file.descriptor, offset, _READ_AHEAD, os.POSIX_FADV_WILLNEED)
         pieces = self.pieces(start, stop)
-        is_new = [offset // HUGE_PAGE not in present for offset in pieces[:, OFFSET].tolist()]
+        is_new = np.isin(pieces[:, OFFSET] // HUGE_PAGE, present, invert=True)
+        if self._is_strict:  # a touch was then a look, at bytes that nothing has verified
+            is_new |= self.file.has_noted(pieces)
         self.file.verify(self._mapped, pieces[is_new])
 
     def evict(self, start: int, stop: int) -> None:

@@ -68,8 +68,9 @@ class Pager:
     and every `using` raises `DiskFailed`.
     """
 
-    def __init__(self, folder: Path, budget: int | None) -> None:
-        self._folder = Path(folder)
+    def __init__(self, folder: Path, budget: int | None, is_strict: bool = False) -> None:
+        """If it `is_strict`, what was touched outside `using` is verified too, on its next use."""
+        self._folder, self._is_strict = Path(folder), is_strict
         self.budget = budget
         self._charges: dict[int, int] = {}  # resident bytes, by their owner's id
         self._mappings: dict[int, Mapping] = {}
@@ -115,7 +116,7 @@ class Pager:
             file = self._open(name, size - resident)
             if mirrored:
                 file = MirroredFile(file, self._open(f"{name}.mirror", size - resident))
-            mapping = Mapping(file, size, resident, pitch)
+            mapping = Mapping(file, size, resident, pitch, self._is_strict)
             self._mappings[id(whole := mapping.as_bytes())] = mapping
             self._charge(whole, resident if own is None else 0)
         used = whole if rows is None else whole.reshape(shape[0], pitch)[:, :row]

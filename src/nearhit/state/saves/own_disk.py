@@ -1,6 +1,7 @@
 """Writing to this node's disk without hanging on it."""
 
 import threading
+import traceback
 from collections.abc import Callable
 from concurrent.futures import Future, wait
 from functools import partial
@@ -47,7 +48,8 @@ class OwnDisk:
                 staged.keep_here(progress, syncing, advancing)
                 written.set_result(None)
             except BaseException as failure:
-                written.set_result(failure)
+                traceback.clear_frames(failure.__traceback__)  # which hold the save's memory
+                written.set_result(failure.with_traceback(None))
 
         threading.Thread(target=write, name="own disk", daemon=True).start()
         try:

@@ -22,7 +22,7 @@ from nearhit.state.disks.peers import CONNECT_SECONDS, FAN_OUT, Peers
 from nearhit.state.disks.protocol import Holdings
 from nearhit.state.disks.store import handoff_store
 from nearhit.state.errors import Fenced, SaveDelayed
-from nearhit.state.ledger import ALIAS, FOLLOWS, Ledger, job_of, may_delete
+from nearhit.state.ledger import ALIAS, FOLLOWS, Ledger, job_of
 from nearhit.state.records import JobRecord, Receipt, Saved, by_pack
 from nearhit.state.saves.copies import Copies
 from nearhit.state.saves.placement import Placement, disk_of
@@ -138,28 +138,48 @@ class Recall:
 
     def later_runs(self, record: JobRecord | None) -> list[JobRecord]:
         """Saved runs that the registry has lost, the latest first."""
+        return [
+            run for run in self.unended_runs(record) if not record or self._was_lost(run, record)
+        ]
+
+    def unended_runs(self, record: JobRecord | None) -> list[JobRecord]:
+        """The saved runs beside `record`'s that are not known to have ended, the latest first."""
         found = []
-        for run in self.runs:
-            is_known = record and (run == record.run or may_delete(run, record))
-            receipt = None if is_known else self._newest(run)
-            if receipt and (not record or self._was_lost(run, receipt, record)):
+        for run in self.runs - {record.run} if record else self.runs:
+            receipt = self._newest(run)
+            if receipt and not (self.is_followed(run) or self._ledger.has_ended(run, record)):
                 saved = receipt.saved
                 found.append(JobRecord(run, saved.epoch, saved=saved, has_own_spec=True))
         return sorted(found, key=lambda each: -each.epoch)
 
-    def _was_lost(self, run: str, receipt: Receipt, record: JobRecord) -> bool:
+    def is_followed(self, run: str) -> bool:
+        """Whether another run's receipt shows that this one has ended."""
+        return any(self._follows(other, run) for other in self.runs - {run})
+
+    def _follows(self, later: str, earlier: str) -> bool:
+        return earlier.encode() in (self.finding(later, FOLLOWS) or b"").split()
+
+    def is_whole(self, run: JobRecord) -> bool:
+        """Whether all of its save is in reach."""
+        return not available(self._cluster, job_of(run.run), run, self._members)
+
+    def _was_lost(self, run: JobRecord, record: JobRecord) -> bool:
         """It began after `record` was written, or is ahead of a run that began without it."""
+        saved = run.saved
+        assert saved
+        if self._follows(run.run, record.run):
+            return True
         # The epochs of a run that a restart gave up unseen may be the later.
         if record.is_restarted and not self._has_ended_since(record):
-            return record.run.encode() in receipt.findings.get(FOLLOWS, b"").split()
-        if (saved := receipt.saved).epoch > record.epoch:
+            return False
+        if saved.epoch > record.epoch:
             return True
         is_after_a_cancel = bool(record.ended) and not record.follows_a_finish
         is_forgotten = saved.epoch <= self._ledger.forgotten_epoch()
         if is_after_a_cancel or is_forgotten or not record.needs_state:
             return False  # the user may have given it up
         is_ahead = saved.iteration > (record.saved.iteration if record.saved else 0)
-        return is_ahead and self._is_whole(JobRecord(run), saved)
+        return is_ahead and self.is_whole(run)
 
     def _has_ended_since(self, record: JobRecord) -> bool:
         """Whether the save of its unfinished run is on none of the cluster's disks."""
@@ -227,8 +247,7 @@ class Recall:
         return next((each for each in ranked if self._is_whole(record, each.saved)), None)
 
     def _is_whole(self, record: JobRecord, saved: Saved) -> bool:
-        candidate = replace(record, saved=saved)
-        return not available(self._cluster, job_of(record.run), candidate, self._members)
+        return self.is_whole(replace(record, saved=saved))
 
     def _send_receipt(self, record: JobRecord, saved: Saved) -> None:
         """The nodes stopped between a commit and its receipts, and the save is about to be shown.
