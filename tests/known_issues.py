@@ -29,7 +29,6 @@ IN_THE_README = {
     "Paganin's filter": "lamino/test_filtered_air recon/volumes/test_options_together",
     "Phase from ptychography": "scans/test_phase_frames scans/test_raw_phase",
     "Alignment": "lamino/test_alignment",
-    "An earlier release's job": "recon/upgrade/test_faults_of_releases",
     "A job of 0.3.0 or earlier": "recon/upgrade/test_released_0_2_0",
     "Your own FISTA": "cache/test_amplified_errors",
     "A falsely declared solver": "cache/test_families",

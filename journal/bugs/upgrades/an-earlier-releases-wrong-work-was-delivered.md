@@ -1,6 +1,6 @@
 ---
-summary: An earlier release's job keeps those of its faults that only its frames show
-status: open
+summary: An earlier release's job kept those of its faults that only its frames show
+status: fixed
 release: 0.5.0
 ---
 # An earlier release's wrong work was delivered
@@ -23,4 +23,11 @@ release: 0.5.0
 
 **What the nodes fit** was still not compared, so a job kept a sagging beam (48% off), or the vertical jitter that `--align` had left in a pillar. Stopping all such jobs would stop mostly sound ones. So `earlier_fits.py` makes both fits in the command, on the job's own views. It stops if today's beam differs from the job's by 2% of the mean attenuation, or today's shifts from the job's by 0.4 pixels. Aligning the aligned views again refused sound half turns, as a retest by a model found. That costs one coarse solve, and for `--align` one more alignment. A band with Paganin's filter is now compared as its release filtered it, and no longer refused unseen. `test_earlier_solves.py` has these.
 
-**Since 0.6.0.** The scan is not read again, and [the table of faults](../../decisions/job/converting-stored-jobs.md) has replaced these comparisons and their tests. So a fault that only the frames show passes again, with a note that names the changelog. `test_a_job_that_used_a_projection_without_beam_is_doubted` is the expected failure.
+**In 0.6.0** the scan was not read again, and [the table of faults](../../decisions/job/converting-stored-jobs.md) replaced these comparisons. So a fault that only the frames show passed again, with a note.
+
+**Since 0.7.0** the table has one comparison beside it, in `recon/upgrade/rescreening.py`. The conversion screens the scan, and the volume is doubtful if that stops, if the job uses a projection that is now left out, or if the frames differ by over 1%. `jobs collect` does the same if the scan is still there. A sound job gets no note.
+It compares every view, and not 32: six spoilt views of 160 would escape a quarter of such samples. Equal corrections cost no reading at all.
+
+We weighed comparing the pixels that the job stored for its misfit, which show what the old code really read. They cover only 13 views, and include filled gaps and fitted beams, which a screening can't repeat. So the rule is that stored corrections go on preparing the frames that they did, and each new mend hangs on a new field.
+
+The tests are `test_a_job_is_doubted_for_what_only_its_frames_show`, and those on the archives of each release.

@@ -20,7 +20,7 @@ from functools import cache
 from nearhit.wire.frames import Address, Unauthenticated
 from nearhit.wire.seal import LocalSeal, Seal
 
-VERSION = 6
+VERSION = 7
 """Of this and of every message between processes. Releases that differ in it can't cooperate."""
 TIMEOUT = 5.0  # seconds that a server waits for a peer to prove itself
 

@@ -1,6 +1,7 @@
 """Each row of the table of faults, on a stored job that shows it and on a like one that doesn't."""
 
 import math
+import os
 import shutil
 
 import h5py
@@ -15,6 +16,7 @@ from nearhit.recon.job.options import Options
 from nearhit.recon.job.spec import FORMAT
 from nearhit.recon.upgrade.convert import converted
 from nearhit.recon.upgrade.formats import read_spec
+from nearhit.recon.upgrade.rescreening import fault_in_its_files
 from nearhit.scans import open_scan
 from nearhit.scans.source import ScanSource
 from nearhit.scans.volumes import staging, writing
@@ -56,6 +58,10 @@ DOUBTS = {  # words of the doubt: the last release, what both jobs have, the fau
 }  # fmt: skip
 
 
+def no_fault(spec):
+    return ""
+
+
 def unscreened_job(scan):
     options = Options(lamino_angle=TILT, out=f"{scan}.v.h5", slices=16, no_cache=True)
     with open_scan(source := ScanSource(str(scan))) as opened:
@@ -78,7 +84,7 @@ def convert(sound, tmp_path):
                 table = table[each]
             table[name] = value
         stored, record = msgspec.json.encode(fields), JobRecord("job.run", status=status)
-        return converted(read_spec(stored), stored, convert.registry, record, has_files)
+        return converted(read_spec(stored), stored, convert.registry, record, no_fault, has_files)
 
     convert.registry = Cluster.open(tmp_path, create=True).registry
     return convert
@@ -92,7 +98,9 @@ def test_a_fault_is_doubted_only_in_the_jobs_and_releases_that_have_it(convert, 
     assert words not in convert(f"0.{int(release[2]) + 1}.0", both | faulty).doubt
 
 
-@pytest.mark.parametrize("release", ["0.1.0", "0.2.0 or earlier", "0.3.0", "0.4.0", "0.5.0"])
+@pytest.mark.parametrize(
+    "release", ["0.1.0", "0.2.0 or earlier", "0.3.0", "0.4.0", "0.5.0", "0.6.0"]
+)
 def test_a_plain_exact_job_goes_on_and_a_cached_one_iterates_again(convert, release):
     exact, cached = convert(release, {}), convert(release, {"problem.tolerance": 0.1})
     assert exact.is_known_sound and exact.format == FORMAT
@@ -115,19 +123,44 @@ def test_a_volume_that_a_cached_sweep_had_named_is_replaced_once(convert, tmp_pa
     assert [write(iterating_again, epoch, float(epoch)) for epoch in (2, 3)] == [2, 2]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only the frames show it")
-def test_a_job_that_used_a_projection_without_beam_is_doubted(scan, tmp_path):
+def without_beam(frames):
+    frames["data"][3] = frames["data_dark"][0]
+
+
+def with_a_weaker_beam(frames):
+    frames["data"][40:] = frames["data"][40:] * 0.9
+
+
+@pytest.mark.parametrize(
+    ("spoil", "why"),
+    [(without_beam, "uses projection 3"), (with_a_weaker_beam, "frames differ"), (len, "")],
+)
+def test_a_job_is_doubted_for_what_only_its_frames_show(scan, tmp_path, spoil, why):
     with h5py.File(path := shutil.copy(scan, tmp_path), "a") as file:
-        file["exchange/data"][3] = file["exchange/data_dark"][0]
+        spoil(file["exchange"])
     fields = msgspec.json.decode(unscreened_job(path)) | {"format": 4, "release": "0.3.0"}
     stored = msgspec.json.encode(fields)
     registry = Cluster.open(tmp_path / "cluster", create=True).registry
-    assert converted(read_spec(stored), stored, registry, JobRecord("job.run")).doubt
+    spec = converted(read_spec(stored), stored, registry, JobRecord("job.run"), fault_in_its_files)
+    assert why in spec.doubt and bool(spec.doubt) == bool(why) and not spec.notices
+    os.remove(path)
+    spec = converted(read_spec(stored), stored, registry, JobRecord("job.run"), fault_in_its_files)
+    assert not spec.doubt and "without its scan" in spec.notices[0]
+
+
+def test_a_job_that_0_6_0_converted_keeps_the_iterations_that_it_did_again(convert):
+    earlier = {"is_converted": True, "iterates_again": True}
+    spec = convert("0.4.0", BLUR | LEVEL | earlier)
+    assert spec.sound_format == 5 and not (spec.doubt or spec.notices)
+    assert convert("0.6.0", {"problem.tolerance": 0.1}).sound_format == FORMAT
 
 
 def test_a_job_is_converted_only_once(convert):
     stored = msgspec.json.encode(spec := convert("0.4.0", BLUR | LEVEL))
-    assert converted(read_spec(stored), stored, convert.registry, JobRecord("job.run")) == spec
+    assert (
+        converted(read_spec(stored), stored, convert.registry, JobRecord("job.run"), no_fault)
+        == spec
+    )
 
 
 def test_a_finished_jobs_faults_are_only_told(convert):

@@ -20,6 +20,7 @@ from nearhit.recon.command.same_request import Asked
 from nearhit.recon.job.identity import identity_of
 from nearhit.recon.job.options import Options
 from nearhit.recon.job.spec import FORMAT
+from nearhit.recon.upgrade import rescreening
 from nearhit.recon.upgrade.formats import read_spec
 from nearhit.scans import open_scan
 from nearhit.scans import scan as scans
@@ -96,14 +97,16 @@ def test_a_job_gives_the_volume_that_its_own_release_would(saved, monkeypatch, c
         monkeypatch.setattr(scans, "LARGE_SCAN", 0)
     run = solve(case)
     assert (run.resumed_from, run.discarded) == ([20], 20 * was_cached(case))
-    assert any("nearhit 0.3.0 began" in notice for notice in run.notices)
+    assert any("nearhit 0.3.0 began" in notice for notice in run.notices) == was_cached(case)
     check_volume(case, run.volumes[0])
     assert [path.name for path in FOLDER.glob(f"*{case}-out*")] == [f"{case}-out.h5"]
 
 
-def test_a_job_goes_on_whatever_todays_screening_makes_of_its_scan(saved, monkeypatch):
-    monkeypatch.setattr(new_job, "corrected", refuse)
-    check_volume("arc", solve("arc").volumes[0])
+def test_a_job_whose_scan_would_now_be_refused_goes_on_and_is_doubted(saved, monkeypatch):
+    monkeypatch.setattr(rescreening, "corrected", refuse)
+    with pytest.raises(DoubtfulVolume, match="today's screening refuses it") as raised:
+        solve("arc")
+    check_volume("arc", raised.value.path)
 
 
 def test_a_wide_plate_whose_beam_that_release_followed_is_doubted(saved):

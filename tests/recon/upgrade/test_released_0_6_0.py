@@ -54,7 +54,6 @@ CASES = {
 }
 """Each job's command, and the exact volumes that 0.6.0 gave for it."""
 MOST_EXACT_DISTANCE = 1e-4
-MOST_CACHED_DISTANCE = 1e-3
 
 
 @pytest.fixture(autouse=True)
@@ -81,9 +80,11 @@ def resumed(line):
 def check_resumes(line, wanted, resumed_from=SAVED_ITERATION):
     report = resumed(line)
     assert set(report["resumed_from"]) == {resumed_from}
-    most = MOST_CACHED_DISTANCE if "--cache on" in line else MOST_EXACT_DISTANCE
+    is_cached = "--cache on" in line  # its iterations are done again
+    assert report["discarded"] == resumed_from * is_cached
+    assert is_cached == any("began this job" in notice for notice in report["notices"])
     for ours, theirs in zip(report["volumes"], wanted, strict=True):
-        assert distance(read(ours), read(theirs)) < most
+        assert distance(read(ours), read(theirs)) < MOST_EXACT_DISTANCE
 
 
 @pytest.mark.parametrize("case", CASES)

@@ -91,12 +91,13 @@ def test_a_job_that_would_give_another_volume_is_doubted(case, why):
         assert why in report()["doubts"][str(FOLDER / f"{case}-out.doubtful.h5")]
 
 
-def test_a_job_that_is_now_corrected_otherwise_keeps_its_own_corrections():
+def test_a_job_that_is_now_corrected_a_little_otherwise_goes_on_without_a_word():
     with upgraded("step") as (job, _):
         run(FOLDER, again("step"))
         assert (report()["job"], report()["resumed_from"]) == (job, [100])
         assert not report()["discarded"]
-        assert any("corrections that it chose" in each for each in report()["notices"])
+        assert not any("began this job" in each for each in report()["notices"])
+        assert distance(read(FOLDER / "step-out.h5"), fresh("step")) < 0.01
 
 
 @pytest.mark.parametrize("more", ["", "--slices all"])

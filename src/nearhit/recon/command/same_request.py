@@ -10,6 +10,7 @@ after the files have been touched or copied.
 import os
 from collections.abc import Mapping
 from contextlib import suppress
+from functools import partial
 
 import msgspec
 from msgspec.structs import asdict, replace
@@ -24,7 +25,7 @@ from nearhit.recon.job.options import Options
 from nearhit.recon.job.read_frames import LABEL, ReadFrames
 from nearhit.recon.job.scan_stamp import ScanStamp, change_times
 from nearhit.recon.job.spec import FORMAT, Identity, Initial, JobSpec, digest
-from nearhit.recon.upgrade import formats
+from nearhit.recon.upgrade import formats, rescreening
 from nearhit.recon.upgrade.convert import converted, suits_any_checks
 from nearhit.recon.upgrade.formats import read_spec
 from nearhit.recon.upgrade.old_ids import OldJob
@@ -104,6 +105,7 @@ class Asked:
         self.job = job_id(identity, options)
         """The id of a new job."""
         self._differences: dict[str, str | None] = {}
+        self._misread: dict[str, str] = {}
 
     def find(self, records: dict[str, JobRecord]) -> str:
         """The id of the stored job that is this one, or else the id for a new job."""
@@ -138,10 +140,16 @@ class Asked:
             spec = self._old_job(encoded, record).completed(record)
         else:
             self._check_not_rewritten(spec, record)
-        spec = converted(replace(spec, identity=self._identity), encoded, self._registry, record)
+        spec = replace(spec, identity=self._identity)
+        spec = converted(spec, encoded, self._registry, record, partial(self._rescreen, record.run))
         # The finished volumes of a release that dated no flats are still the ones asked for.
         is_dated = record.status != "done" or _DATES in spec.volumes[0].parameters
         return self.placed(spec, job, is_dated)
+
+    def _rescreen(self, run: str, spec: JobSpec) -> str:
+        if run not in self._misread:
+            self._misread[run] = rescreening.fault_in(self.scan, spec)
+        return self._misread[run]
 
     def placed(self, spec: JobSpec, job: str, is_dated: bool = True) -> JobSpec:
         """With all that a later command may change: the files' places, storage and pixel size."""

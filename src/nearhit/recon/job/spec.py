@@ -16,7 +16,7 @@ from nearhit.scans.corrections import ShiftTable
 from nearhit.scans.source import ScanSource
 from nearhit.scans.volumes.writing import VolumeSpec
 
-FORMAT = 5
+FORMAT = 6
 """A new field needs no new format if its default means what happened before it existed. A job of
 an earlier format is converted once, so a release that lists a fault of the last one raises it."""
 
@@ -142,7 +142,8 @@ class JobSpec(msgspec.Struct, frozen=True):
     is_converted: bool = False
     """Whether an earlier release began it."""
     iterates_again: bool = False
-    """Whether only the data term is used of a save that was made in an earlier format."""
+    """Whether only the data term is used of a save that was made before `sound_format`."""
+    sound_format: int = 5
 
     @property
     def is_known_sound(self) -> bool:

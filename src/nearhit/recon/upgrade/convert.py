@@ -1,4 +1,6 @@
-"""Converting an earlier release's job, once and from its stored fields alone."""
+"""Converting an earlier release's job, once."""
+
+from collections.abc import Callable
 
 import msgspec
 from msgspec.structs import replace
@@ -14,6 +16,8 @@ from nearhit.state.records import JobRecord
 
 _REFUSAL = "misread"
 """The finding in which 0.5.0 noted why it would not go on from an earlier release's save."""
+_FIRST_TO_CONVERT = 0, 6
+"""A job that was converted before has had the remedies for the faults of the releases before."""
 
 
 def suits_any_checks(registry: Registry, run: str) -> bool:
@@ -23,27 +27,32 @@ def suits_any_checks(registry: Registry, run: str) -> bool:
 
 
 def converted(
-    spec: JobSpec, stored: bytes, registry: Registry, record: JobRecord, has_files: bool = True
+    spec: JobSpec,
+    stored: bytes,
+    registry: Registry,
+    record: JobRecord,
+    rescreen: Callable[[JobSpec], str | None],
+    has_files: bool = True,
 ) -> JobSpec:
     """`spec`, which was read from `stored`, in today's format and with its faults' remedies.
 
-    A collect lacks the job's files. A finished job's volumes have their names, so it gets notices.
+    `rescreen` gives what its scan shows to be wrong, or None without the scan. A collect lacks the
+    job's files. A finished job's volumes have their names, so it gets notices.
     """
     if (fields := msgspec.json.decode(stored))["format"] == FORMAT:
         return spec
     job = StoredJob(prepared_job(registry, spec, record), fields, registry, record.run)
-    found = _faults(job, has_files, is_finished=record.status == "done")
+    misread = rescreen(spec)
+    found = _faults(job, misread or "", has_files, is_finished=record.status == "done")
     began, notices = f"nearhit {spec.release} began this job", list(spec.notices)
-    if record.status != "done":
-        notices.append(
-            f"{began}, which goes on with the geometry and the corrections that it chose; the "
-            "changelog lists that release's faults, and --restart would examine the scan afresh"
-        )
+    if misread is None:
+        notices.append(f"{began}, and without its scan it can't be checked for all known faults")
     if told := found[Remedy.TELL]:
         notices.append(f"{began}, and {'; and '.join(told)}. Solving it afresh avoids that")
     if cured := found[Remedy.ITERATE_AGAIN]:
         notices.append(f"{began}, and {'; and '.join(cured)}, so its iterations are done again")
         spec = replace(spec, problem=replace(spec.problem, tolerance=None), iterates_again=True)
+        spec = replace(spec, sound_format=FORMAT)
         label = {ITERATED_AGAIN: record.run}
         volumes = (replace(each, parameters=each.parameters | label) for each in spec.volumes)
         spec = replace(spec, volumes=tuple(volumes))
@@ -54,11 +63,14 @@ def converted(
     return replace(spec, format=FORMAT, is_converted=True, notices=tuple(notices), doubt=doubt)
 
 
-def _faults(job: StoredJob, has_files: bool, is_finished: bool) -> dict[Remedy, list[str]]:
+def _faults(
+    job: StoredJob, misread: str, has_files: bool, is_finished: bool
+) -> dict[Remedy, list[str]]:
     """By the remedy that can be applied now."""
-    shown = [(f.remedy, f.what) for f in FAULTS if job.release <= f.last_release and f.shows(job)]
+    release = _FIRST_TO_CONVERT if job.spec.is_converted else job.release
+    shown = [(f.remedy, f.what) for f in FAULTS if release <= f.last_release and f.shows(job)]
     refusal = job.finding(_REFUSAL)
-    shown += [(Remedy.DOUBT, why) for why in (refusal, job.finding("doubt")) if why]
+    shown += [(Remedy.DOUBT, why) for why in (refusal, job.finding("doubt"), misread) if why]
     instead = {Remedy.START_AGAIN: Remedy.ITERATE_AGAIN if has_files else Remedy.DOUBT}
     if refusal and "no_checks" in job.spec.identity.options:  # the user has accepted it
         instead[Remedy.DOUBT] = Remedy.TELL

@@ -1,8 +1,8 @@
 """The faults of earlier releases that a job's stored fields show.
 
 To add one, write a row in `FAULTS`. Its test may read only the stored job, never the scan, and must
-not call code that later releases will change. It may hold for some sound jobs too. A fault that no
-stored field shows belongs only in the changelog.
+not call code that later releases will change. It may hold for some sound jobs too. A fault of
+screening needs no row, since `rescreening.py` finds it.
 """
 
 import math
@@ -208,7 +208,7 @@ FAULTS = (
         _guessed_its_beam,
     ),
     Fault(
-        (0, 5),
+        (0, 6),
         Remedy.ITERATE_AGAIN,
         "its cache could change faint features",
         lambda job: job.spec.problem.tolerance is not None,

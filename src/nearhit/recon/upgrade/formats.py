@@ -6,6 +6,7 @@
 | 2 | 0.2.0 and 0.3.0 | No identity |
 | 3 | 0.4.0 | Only fields that have defaults |
 | 4 | 0.5.0 | The same |
+| 5 | 0.6.0 | The same |
 
 A job of an earlier format can be listed, cancelled and recognised, but it runs only once a command
 has stored it as `convert.py` gives it.

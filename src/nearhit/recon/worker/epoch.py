@@ -406,7 +406,8 @@ class Epoch(BaseEpoch):
         return is_whole
 
     def _has_sound_state(self, manifest: Manifest) -> bool:
-        return not self._spec.iterates_again or manifest.findings.get(_FORMAT) == b"%d" % FORMAT
+        saved_in = int(manifest.findings.get(_FORMAT, b"0"))
+        return not self._spec.iterates_again or saved_in >= self._spec.sound_format
 
     def _solve(self) -> bool:
         """True after the last iteration, and False if the job was told to stop before it."""
