@@ -174,6 +174,15 @@ def test_a_restart_goes_back_to_the_start(monkeypatch, tallies):
     assert tallies[-1].discarded and distance(volume, end) < 0.02
 
 
+def test_the_search_for_a_weight_keeps_to_the_memory_too():
+    g = nearhit.Geometry(np.arange(0, 360, 15), 0, (200, 120), 200)
+    frames = np.zeros(g.frames_shape, np.float32)
+    frames[:, :, 40:80] = 1
+    nearhit.solve(frames, g, 1, 1, memory="350M")
+    with pytest.raises(nearhit.NearhitError, match=r"needs .* 350 MiB.* work_dir"):
+        nearhit.solve(frames, g, 1, "auto", memory="350M")
+
+
 def test_what_memory_lacks_goes_to_the_work_dir(tmp_path):
     g = nearhit.Geometry(np.arange(0, 360, 2), 20, (200, 320), 100)
     frames = np.zeros(g.frames_shape, np.float32)

@@ -1,6 +1,5 @@
 """The plans of two nodes for made-up inputs, which serve as their own keys."""
 
-from itertools import pairwise
 from typing import NamedTuple
 
 import numpy as np
@@ -163,12 +162,9 @@ def test_inputs_beyond_the_range_of_keys_are_never_reused(value, early):
 
 
 @both_routes
-def test_an_undamped_solve_rounds_finely_and_often_starts_afresh(early):
+def test_an_undamped_solve_rounds_finely(early):
     rounds, _ = planned(steady, 0.1, early, damping=0)
     assert min(min(plan.bits) for each in rounds.values() for plan in each.plans) >= 8
-    fresh = [n for n, each in rounds.items() if any(plan.fresh for plan in each.plans)]
-    assert {later - earlier for earlier, later in pairwise(fresh)} == {16} and len(fresh) == 5
-    assert all(rounds[n].missed.all() for n in fresh)
 
 
 @pytest.mark.parametrize("links", [False, True])

@@ -9,16 +9,15 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
+from benchmarks.reuse.one_node import one_node
 from benchmarks.reuse.trials import Case, Trial
-from nearhit.backends.cuda.exchanged import Exchanged
 from nearhit.backends.cuda.placement import full_room, least_room
 from nearhit.backends.errors import DeviceUnfit
-from nearhit.cache.local.codes import WHOLE, Codes, Damaged
+from nearhit.cache.local.codes import Damaged
 from nearhit.cache.turns.ungated import strict_turns
 from nearhit.engine.backend import Step
 from nearhit.engine.form import Form
 from nearhit.engine.iteration import Engine
-from nearhit.lamino.operators.planes import piece_width
 from nearhit.lamino.solver.momentum import momentum
 from tests.cuda.rig import AMPLE, on_card, on_nodes, opened, to_host
 from tests.recon.hooks import hit_early
@@ -166,7 +165,7 @@ def test_the_cache_spares_the_bus_of_several_cards(stand_in):
             stand_in.counts.clear()
 
     def moved(**changes):
-        solve(case=USUAL, nodes=2, iterations=14, each=forget_the_first, **changes)
+        solve(nodes=2, iterations=80, each=forget_the_first, **changes)
         return stand_in.counts["up"] + stand_in.counts["down"]
 
     assert moved() < 0.6 * moved(tolerance=None)
@@ -185,27 +184,18 @@ def test_entries_must_fit_the_card_or_the_host(share, form):
     assert on_nodes(2, node) == [(form, form is Form.EXACT)] * 2
 
 
-def test_a_card_widens_its_codes_beside_dense_beads(monkeypatch):
-    answer, units = Exchanged._work, []
-    plans = {}
+def test_a_card_widens_its_codes_beside_dense_beads_as_a_cpu_does():
+    case = Case("beads", 64, slices=12, bright=30, contrast=0, dose=1e6, iterations=40)
+    trial, of_card, of_cpu = trial_of(case), [], []
 
-    def note(self, plan, plane, source, target):
-        answer(self, plan, plane, source, target)
-        if plans and plan.bits < WHOLE:
-            g = self._geometry
-            unit = Codes(target[None], piece_width(g.n), plan.bits).peak(slice(None))
-            unit /= 2 ** (plan.bits - 1)
-            units.append(unit * g.n / (6**0.5 * plans["norm"] * plans["next"].errors[1, plane]))
+    def note(widths, engine):
+        widths.append(max(engine.solves[0]._more.bits))
 
-    def each(engine):
-        if engine.iteration >= 10:
-            norm = engine.backend.lipschitz * np.cos(engine.problem.geometry.tilt)
-            plans.update(next=engine.solves[0]._more, norm=norm)
-
-    monkeypatch.setattr(Exchanged, "_work", note)
-    pin = {"bright": 200, "markers": 1, "marker_radius": 0.01, "contrast": 0.5}
-    solve(case=Case("pins", 96, slices=12, dose=1e6, iterations=20, **pin), each=each)
-    assert 0.5 < max(units) < 8
+    solve(case=case, each=lambda engine: note(of_card, engine))
+    with one_node(trial.problem(), trial.survey, trial.data_term, True, fast_links=True) as engine:
+        engine.solves[0].passes.sends_early = False
+        engine.run(lambda _: note(of_cpu, engine))
+    assert np.sum(np.less(of_card, of_cpu)) <= 1 and min(of_card) <= 12
 
 
 def flip_a_bit(rows):
@@ -239,7 +229,7 @@ def test_no_step_that_builds_on_a_damaged_entry_returns(nodes, entry, what, harm
             card.upload(array, content)
 
     with pytest.raises(Damaged, match=what):
-        solve(nodes=nodes, each=damage)
+        solve(nodes=nodes, each=damage, iterations=80)
 
 
 def test_a_step_that_must_be_measured_is_the_cpus():

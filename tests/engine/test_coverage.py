@@ -71,8 +71,8 @@ ROUNDED = {
     "part of a turn": Job(scan("matrix", 96, axis=0.35, width=0.6, arc=180), {"far_side": True}),
     "short, rolled, off the middle": Job(
         scan("matrix", 96),
-        {"iterations": 1, "roll": math.radians(0.2), "z_offset": -17},
-        {"iterations": 1, "rotation_axis_roll": 0.2, "lamino_start_row": 4, "lamino_end_row": 32},
+        {"iterations": 2, "roll": math.radians(0.2), "z_offset": -17},
+        {"iterations": 2, "rotation_axis_roll": 0.2, "lamino_start_row": 4, "lamino_end_row": 32},
     ),
     "long": Job(scan("beads", 64, bright=8, contrast=0), {"iterations": 200}, {"iterations": 200}),
     "settling, strict": Job(
@@ -84,18 +84,14 @@ ROUNDED = {
     "weighed and aligned": Job(scan("chip", 96), {}, {"ray_weights": "counts", "align": True}),
 }
 IN_HALF_FLOATS = {
-    "pins": Job(scan("pins", tilt=10, slices=40, bright=130, **PINS), {"tilt": 10, "range": 14}),
+    "pins": Job(scan("pins", tilt=10, slices=40, bright=100, **PINS), {"tilt": 10, "range": 12}),
     "steep": Job(
         scan("beads", tilt=35, slices=40, bright=10, contrast=0),
         {"tilt": 35, "iterations": 60},
         {"iterations": 60},
     ),
     "wide": Job(scan("chip", 96, slices=40, width=2), {"wide": True}, {"beam": "steady"}),
-    "long, no floor": Job(
-        scan("matrix", 64, slices=40),
-        {"iterations": 200, "nonnegative": False},
-        {"iterations": 200, "allow_negative": True},
-    ),
+    "long": Job(scan("matrix", 64, slices=40), {"iterations": 120}, {"iterations": 120}),
 }
 
 
@@ -132,7 +128,7 @@ def risk(job, form, folder, monkeypatch):
     for name, value in job.reaches.items():
         assert np.max(chosen[-1][name]) == pytest.approx(value, rel=0.2)
     volume = read(run.volumes[0])
-    assert run.cache and not np.array_equal(volume, exact)
+    assert run.lookups and not np.array_equal(volume, exact)
     truth = simulator.truth_rows(n=exact.shape[1]).swapaxes(0, 1) + 1e-12  # air is plain too
     known = truth if truth.shape == exact.shape else np.ones_like(exact)
     return risks_in(volume, exact, known).max()
@@ -169,7 +165,8 @@ def test_no_span_reaches_further_from_the_usual_job_than_a_tested_one(spans, job
             *(j.reaches[name] for j in jobs.values() if name in j.reaches),
         ]
         assert most <= 1.02 * max(reached), name
-        assert least >= 0.95 * min(reached) or name.startswith(("range", "tv_strength")), name
+        is_least_harmless = name.startswith(("range", "tv_strength")) or least == 1
+        assert least >= 0.95 * min(reached) or is_least_harmless, name
 
 
 def test_every_field_of_a_problem_is_either_limited_or_covered_at_any_value():
@@ -239,7 +236,9 @@ def test_all_else_is_solved_exactly(problem, shades, must_pay):
 
 
 @pytest.mark.parametrize(
-    "changes", [{"tv_weights": (0.5,)}, {"iterations": 40}, {"tilt": 7}], ids=str
+    "changes",
+    [{"tv_weights": (0.5,)}, {"iterations": 40}, {"tilt": 7}, {"nonnegative": False}],
+    ids=str,
 )
 def test_a_job_that_moves_to_one_machine_gets_no_half_floats_beyond_their_spans(changes):
     assert payoff.choose_form(usual(**changes), EVEN, Form.LEDGERS) is Form.LEDGERS

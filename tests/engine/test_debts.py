@@ -6,7 +6,7 @@ from msgspec.structs import replace
 
 from benchmarks.reuse.one_node import one_node
 from benchmarks.reuse.trials import Case, Trial, local_change
-from benchmarks.reuse.worst_spots import worst_spots
+from benchmarks.reuse.worst_spots import risks_in, worst_spots
 from nearhit.backends.cpu.misses import CodedMisses
 from nearhit.cache.local.codes import OWED, PIECE, WHOLE, kept_bytes
 from nearhit.engine.error_limits import steps_of_set_up
@@ -64,6 +64,15 @@ def test_a_solve_that_is_lengthened_at_its_end_drops_no_debts(way, told_after):
     (volume,), _ = on_team(trial, way, 2, each)
     exact = on_team(trial, way, 1, tolerance=None, iterations=30).volumes[0]
     assert local_change(trial.output(volume), trial.output(exact)) < 5e-6
+
+
+@pytest.mark.parametrize("banded", [False, True])
+def test_the_debts_that_a_damaged_entry_drops_spoil_no_feature(banded):
+    trial = Trial(Case("beads", 128, 45, slices=24, angles=96, contrast=0, bright=17, dose=1e6))
+    with one_node(trial.problem(), trial.survey, trial.data_term, True, banded=banded) as engine:
+        engine.run(lambda iteration: iteration in (20, 45, 74) and engine.stop())
+        volume = trial.output(engine.backend.volumes[0])
+    assert risks_in(volume, trial.exact, trial.simulator.truth()).max() < CONTRAST_LIMIT
 
 
 @pytest.mark.parametrize("way", ["shared", "streamed"])

@@ -13,7 +13,7 @@ from nearhit.errors import NearhitError
 from nearhit.lamino.solver.grid import solved_geometry
 from nearhit.lamino.solver.survey import DEFAULT_TV_WEIGHT, Survey
 from nearhit.recon.job.options import MOST_BLUR, MOST_ITERATIONS, Auto, cache_mode
-from nearhit.recon.start.held_out import choose_weight
+from nearhit.recon.start.held_out import StoreFor, choose_weight
 from nearhit.scans.sample_width import outline_of
 
 
@@ -29,6 +29,7 @@ def make_problem(
     detector_blur: float,
     sample_width: float | str | None,
     pixel_size: float | None,
+    store_for: StoreFor,
 ) -> tuple[Problem, Survey]:
     """The problem, and the survey of a few of the frames from which its grid was chosen."""
     settles, is_chosen = (isinstance(x, str) and x == "auto" for x in (iterations, tv_weight))
@@ -52,7 +53,7 @@ def make_problem(
         check_outline(solved.outline, found, tilt, solved.width)
         check_tv_weights(found, [weight])
         if is_chosen:
-            weight = choose_weight(frames.__getitem__, solved, not allow_negative)
+            weight = choose_weight(frames.__getitem__, solved, not allow_negative, store_for)
     except NearhitError as error:
         raise BadArgument(_with_keywords(str(error))) from None
     if sample_width is None:

@@ -101,15 +101,17 @@ def solve(
     views = Frames(frames, geometry, chain.shifted(shifts := checked_shifts(shifts, geometry)))
     if align:
         views.chain = chain.shifted((shifts + shifts_left(views)).round(FOUND_DECIMALS))
+    cores = machine_cores()
+    store_for = partial(_new_store, device, cores, memory, work_dir)
     problem, survey = make_problem(
         views, iterations, tv_weight, weighting, allow_negative, cache, no_cache, tolerance,
-        detector_blur, sample_width, pixel_size,
+        detector_blur, sample_width, pixel_size, partial(store_for, Instrument()),
     )  # fmt: skip
     weighs = ray_weights == "counts"
     instrument = Instrument(views.chain, bool(views.chain.moves), weighs_rays=weighs)
     starved = Distrust(np.ones(geometry.detector, bool), lambda _, frame: distrust(frame))
-    start, cores = None if initial is None else _on_grid(problem.geometry, initial), machine_cores()
-    store = _new_store(problem, survey, device, instrument, cores, memory, work_dir)
+    start = None if initial is None else _on_grid(problem.geometry, initial)
+    store = store_for(instrument, problem, survey)
     with (
         one_blas_thread(),
         closing(store),
@@ -162,13 +164,13 @@ def _result(backend: HostBackend, levels: Levels | None) -> np.ndarray:
 
 
 def _new_store(
-    problem: Problem,
-    survey: Survey,
     device: str,
-    instrument: Instrument,
     cores: int,
     memory: int | str | None,
     work_dir: str | os.PathLike[str] | None,
+    instrument: Instrument,
+    problem: Problem,
+    survey: Survey,
 ) -> BandStore:
     """Its budget carries the kind of solve."""
     g = problem.geometry
@@ -179,7 +181,7 @@ def _new_store(
     else:
         limit = parse_size(memory) if isinstance(memory, str) else count("memory", memory)
         whose = "`memory`"
-    needs_in = partial(MemoryNeeds.of, g, 1, cores, 1, instrument=instrument)
+    needs_in = partial(MemoryNeeds.of, g, 1, cores, len(problem.tv_weights), instrument=instrument)
     fastest = form_on_one_machine(needs_in, limit, is_limited=False)
     needs = needs_in(choose_form(problem, survey, fastest, device))
     budget = needs.budget(max(limit, 0), whose)

@@ -14,6 +14,7 @@ from msgspec.structs import asdict
 from nearhit.engine.error_limits import lacks_views, tv_strength
 from nearhit.engine.incremental import SHORT_SOLVE
 from nearhit.engine.problem import Problem
+from nearhit.engine.settling import MOST_TO_SETTLE
 from nearhit.lamino.solver.survey import DEFAULT_TV_WEIGHT, DEFAULT_WEIGHTING, Survey
 
 
@@ -28,7 +29,7 @@ class Span(NamedTuple):
 ANY_VALUE = frozenset({
     "angles", "height", "width", "axis", "n", "nz", "padded_height", "padded_width", "period",
     "wide", "z_offset", "roll", "far_side", "outline",
-    "nonnegative", "tolerance", "cache_must_pay", "settles",
+    "tolerance", "cache_must_pay", "settles",
 })  # fmt: skip
 """The fields of a problem and of its geometry that are covered whatever they hold."""
 MOST_ITERATIONS = 200
@@ -49,6 +50,7 @@ ROUNDING: Mapping[str, Span] = {
     "rim": Span(0, 0, "under --detector-blur"),
     "iterations": Span(1, MOST_ITERATIONS, f"in over {MOST_ITERATIONS} iterations"),
     "offset_scan": Span(False, True),
+    "nonnegative": Span(False, True),
     "is_part": Span(False, False),  # only of a backprojection
     "is_approximate": Span(False, False, "under --approximate-region"),
 }
@@ -57,11 +59,12 @@ ROUNDING: Mapping[str, Span] = {
 HALF_FLOATS: Mapping[str, Span] = {
     **ROUNDING,
     "tilt": Span(9.5, 35.5),
-    "range": Span(0, 14),
+    "range": Span(0, 12),
     "hidden": Span(0, 0),
     "lightest_part": Span(0.04, 1),
     "tv_weights": Span(DEFAULT_TV_WEIGHT, DEFAULT_TV_WEIGHT),
-    "iterations": Span(SHORT_SOLVE, MOST_ITERATIONS),
+    "iterations": Span(SHORT_SOLVE, MOST_TO_SETTLE),
+    "nonnegative": Span(True, True),
     "offset_scan": Span(False, False),
 }
 """For increments, and for any other rounding whose losses stay until a refresh."""

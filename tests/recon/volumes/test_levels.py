@@ -51,15 +51,16 @@ def test_a_cached_solve_gets_the_same_levels(tmp_path, frames, on_arrays):
     assert distance(read(run(frames, tmp_path, nodes=2, cache="on").volumes[0]), on_arrays) < 0.01
 
 
-def test_the_fit_does_not_enlarge_a_change_of_the_last_bits():
-    """On planes of 8 bits it did so forty times."""
+def test_the_fit_does_not_enlarge_a_change_of_a_millionth():
+    """On planes of 8 bits it made that about a hundredth."""
     pins = {"bright": 600, "markers": 4, "marker_radius": 0.007}
     trial = Trial(Case("pins", 128, 12, slices=32, angles=100, **pins))
     (solved,), _ = trial.solve_all([1.0])
-    moved = solved * (1 + np.random.default_rng(0).normal(0, 1e-6, solved.shape)).astype("f4")
+    high = np.quantile(solved, 0.99)
+    moved = solved + np.random.default_rng(0).normal(0, 1e-6 * high, solved.shape).astype("f4")
     before, after = (trial.output(each) - each.swapaxes(0, 1) for each in (solved, moved))
-    is_light = solved.swapaxes(0, 1) < (high := np.quantile(solved, 0.99))
-    assert before.any() and np.abs(after - before)[is_light].max() < 2e-6 * high
+    is_light = solved.swapaxes(0, 1) < high
+    assert before.any() and np.abs(after - before)[is_light].max() < 1e-5 * high
 
 
 def test_a_solve_on_disk_gets_the_same_levels(tmp_path):

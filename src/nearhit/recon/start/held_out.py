@@ -4,7 +4,9 @@ views, to see which volume predicts those best. See journal/decisions/job/automa
 
 import math
 from collections.abc import Callable
+from contextlib import closing
 from dataclasses import dataclass
+from pathlib import Path
 
 import numpy as np
 from msgspec.structs import replace
@@ -14,14 +16,16 @@ from nearhit.backends.host.data_term import DataTerm
 from nearhit.blas import one_blas_thread
 from nearhit.checks.geometry.sampling import around_the_arc, binned_by
 from nearhit.cluster.resources import machine_cores
+from nearhit.engine.budget import Budget
 from nearhit.engine.problem import Problem
+from nearhit.engine.store import BandStore
 from nearhit.errors import NearhitError
 from nearhit.lamino.geometry import Geometry, make_geometry
 from nearhit.lamino.operators.spectra import unpad
 from nearhit.lamino.operators.whole import Operator
 from nearhit.lamino.solver.grid import solved_geometry
 from nearhit.lamino.solver.misfit import spread
-from nearhit.lamino.solver.survey import survey, views_to_survey
+from nearhit.lamino.solver.survey import Survey, survey, views_to_survey
 from nearhit.parallel import parallel_map
 
 _TRIED = (0.25, 0.5, 1.0, 2.0, 4.0)
@@ -36,6 +40,8 @@ weights predict alike, and the weakest of them keeps the most."""
 _GAIN, _MOST_FELT_BINNING = 1.4, 4
 """Views don't see the missing cone, where TV helps most, and binning lowers their noise. So the
 scan's best weight is the copy's, times that gain and the root of the binning."""
+
+StoreFor = Callable[[Problem, Survey], BandStore]
 
 
 @dataclass
@@ -56,8 +62,16 @@ class _Copy:
         return np.asarray(self.frames[index])
 
 
-def choose_weight(view: Callable[[int], np.ndarray], g: Geometry, nonnegative: bool) -> float:
-    """The TV weight for a scan whose upright frames `view` gives. It has two digits."""
+def choose_weight(
+    view: Callable[[int], np.ndarray],
+    g: Geometry,
+    nonnegative: bool,
+    store_for: StoreFor | None = None,
+) -> float:
+    """The TV weight for a scan whose upright frames `view` gives. It has two digits.
+
+    The copy is solved in the store that `store_for` makes, or else in memory.
+    """
     least, fewest, most = _VIEWS
     if len(g.angles) < least:
         raise NearhitError(f"--tv-weight auto needs at least {least} views; give a number")
@@ -68,14 +82,21 @@ def choose_weight(view: Callable[[int], np.ndarray], g: Geometry, nonnegative: b
     with one_blas_thread():
         frames = parallel_map(lambda i: binned_by(view(i), factor), views.tolist(), threads)
         copy, angles = np.array(frames, np.float32), np.array(g.angles)[views]
-        misfits = _held_out_misfits(copy, angles, g, factor, nonnegative, threads)
+        del frames
+        misfits = _held_out_misfits(copy, angles, g, factor, nonnegative, threads, store_for)
     weight = _lowest([misfit * tried**_LEAN for misfit, tried in zip(misfits, _TRIED, strict=True)])
     weight *= _GAIN * math.sqrt(min(factor, _MOST_FELT_BINNING))
     return float(f"{np.clip(weight, *_LIMITS):.2g}")
 
 
 def _held_out_misfits(
-    copy: np.ndarray, angles: np.ndarray, g: Geometry, factor: int, nonnegative: bool, threads: int
+    copy: np.ndarray,
+    angles: np.ndarray,
+    g: Geometry,
+    factor: int,
+    nonnegative: bool,
+    threads: int,
+    store_for: StoreFor | None,
 ) -> list[float]:
     """For each weight that is tried. The ramp filter weighs them, since TV acts on fine detail."""
     tilt, (_, rows, columns) = math.degrees(g.tilt), copy.shape
@@ -89,14 +110,22 @@ def _held_out_misfits(
         angles[_HELD_OUT], tilt, rows, columns, axis, small.nz, 0, small.n, z_offset, unfolded=True
     )
     problem, operator = Problem(small, _TRIED, _ITERATIONS, nonnegative, None), Operator(held)
-    with engine_alone(problem, found, threads) as (engine, backend):
+    store = store_for(problem, found) if store_for else BandStore(Budget.unlimited(threads), Path())
+
+    def misfit_of(volume: np.ndarray) -> float:
+        with store.pager.using([volume]):
+            shadows = unpad(held, operator.project(volume))
+        powers = np.abs(np.fft.rfft((shadows - copy[_HELD_OUT]).astype(float))) ** 2
+        return float(np.mean(powers * np.fft.rfftfreq(columns)))
+
+    with closing(store), engine_alone(problem, found, threads, store) as (engine, backend):
         term = DataTerm(backend)
         term.transform(_Copy(np.delete(copy, _HELD_OUT, axis=0), (rows, columns)))
-        engine.sharpen(term.backproject())
+        refills = term.backproject()
+        del term  # it holds the spectra
+        engine.sharpen(refills)
         engine.run()
-        shadows = [unpad(held, operator.project(volume)) for volume in backend.volumes]
-    powers = (np.abs(np.fft.rfft((each - copy[_HELD_OUT]).astype(float))) ** 2 for each in shadows)
-    return [float(np.mean(each * np.fft.rfftfreq(columns))) for each in powers]
+        return [misfit_of(volume) for volume in backend.volumes]
 
 
 def _lowest(misfits: list[float]) -> float:
