@@ -12,6 +12,9 @@ from nearhit import NearhitError
 from nearhit.cluster.data_folder import DataFolder, holds_disk
 from nearhit.cluster.handle import SECRET_FILE_VARIABLE, SECRET_VARIABLE, Cluster
 from nearhit.cluster.launch import local
+from nearhit.cluster.registry.folder import FolderRegistry
+from nearhit.scans import open_scan
+from nearhit.scans.source import ScanSource
 from tests.cluster.etcd import running_etcd
 from tests.cluster.rig import NEARHIT, eventually
 from tests.recon.jobs import TILT, simulate
@@ -118,6 +121,35 @@ def test_own_folders_pass_under_any_umask_and_behind_a_closed_folder(shared, tmp
     Cluster.open(tmp_path / "cluster", create=True)
     (tmp_path / "cluster/secret").chmod(0o644)
     assert Cluster.open(tmp_path / "cluster", to_serve=True).folder
+
+
+@pytest.mark.parametrize("is_shared", [True, False])
+def test_no_umask_shuts_a_group_out_of_its_registry(tmp_path, is_shared):
+    (folder := tmp_path / "registry").mkdir()
+    folder.chmod(0o2770 if is_shared else 0o750)
+    before = os.umask(0o077)
+    try:
+        registry = FolderRegistry(folder)
+        registry.swap("key", 0, b"a"), registry.post("key", b"b"), registry.publish({"row": b"c"})
+    finally:
+        os.umask(before)
+    rights = {(path.is_dir(), path.stat().st_mode & 0o077) for path in folder.rglob("*")}
+    assert rights == {(True, 0o070 * is_shared), (False, 0o040 * is_shared)}
+
+
+def test_a_scan_in_a_closed_folder_is_an_error_that_makes_a_node_ask_the_command(tmp_path):
+    simulate(path := tmp_path / "scan.h5", size=16)
+    open_scan(source := ScanSource(str(path))).close()
+    tmp_path.chmod(0o700)
+    if not (child := os.fork()):
+        try:
+            os.setuid(OTHER)
+            open_scan(source)
+        except NearhitError as error:
+            os._exit("Permission denied" not in str(error))
+        finally:
+            os._exit(1)
+    assert os.waitpid(child, 0)[1] == 0
 
 
 def test_a_data_folder_gives_no_quick_test_of_a_short_secret(tmp_path, monkeypatch):

@@ -1,8 +1,10 @@
 """`nearhit.open_state` fails loudly, on all ranks, and only for itself."""
 
+import faulthandler
 import gc
 import os
 import shutil
+import signal
 import weakref
 from dataclasses import InitVar, dataclass
 from functools import cached_property
@@ -233,6 +235,20 @@ def test_a_look_at_an_offloaded_array_hides_no_damage(cluster, tmp_path, then):
 
     assert refused(launch(cluster, 1, program, memory="64M", scratch=tmp_path), "other bytes")
     assert Ledger(cluster.registry, JOB).read().saved_iteration == 1
+
+
+def test_a_forked_child_never_sees_an_offloaded_array_change(cluster, tmp_path):
+    def status_of_reading(array):
+        if not (child := os.fork()):
+            faulthandler.disable()
+            os._exit(int(array[-1, -1]))
+        return os.waitstatus_to_exitcode(os.waitpid(child, 0)[1])
+
+    def program(state):
+        arrays = [state.array(save, (64, 1 << 18), "f4", save=save) for save in ("always", "once")]
+        return [*map(status_of_reading, arrays)]
+
+    assert launch(cluster, 1, program, memory="64M", scratch=tmp_path) == [[-signal.SIGSEGV, 0]]
 
 
 def test_bands_are_cut_by_the_memory_that_they_span(cluster, tmp_path):

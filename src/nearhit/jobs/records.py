@@ -1,11 +1,13 @@
 """What a job's workers and its commands tell each other through the registry."""
 
+import time
 from collections.abc import Callable
-from typing import Generic, TypeVar
+from contextlib import suppress
+from typing import Any, Generic, TypeVar, cast
 
 import msgspec
 
-from nearhit.cluster.registry.base import Registry
+from nearhit.cluster.registry.base import Registry, RegistryUnavailable
 from nearhit.state.ledger import Ledger, finding_key
 from nearhit.state.records import JobRecord
 from nearhit.wire import Address
@@ -83,6 +85,9 @@ class Orders(msgspec.Struct):
     """False if it took a collect to start the job. It then writes nothing without a command."""
 
 
+_Dated = tuple[float, int]
+
+
 class PostedValue(Generic[Value]):
     """One value that the last writer sets."""
 
@@ -116,6 +121,42 @@ class DurableValue(PostedValue[Value]):
         return stored.value if stored else None
 
 
+class AskedLength:
+    """The iterations that were asked of a run since it began.
+
+    Each request has a date, and saves keep the latest, so a restored registry's doesn't count.
+    """
+
+    def __init__(self, registry: Registry, key: str) -> None:
+        self.key, self._latest = key, (0.0, 0)
+        self._stored: DurableValue[Any] = DurableValue(registry, key, cast(Any, int | _Dated))
+
+    def post(self, iterations: int) -> None:
+        self._stored.post((max(time.time(), self._read()[0] + 1), iterations))
+
+    def peek(self) -> int | None:
+        return self._read()[1] or None
+
+    def follow(self) -> int:
+        """The latest that a leader knows of, or 0. It mends a registry that has gone back."""
+        with suppress(RegistryUnavailable):
+            self._latest = max(self._latest, stored := self._read())
+            if stored[1] and stored < self._latest:
+                self._stored.post(self._latest)
+        return self._latest[1]
+
+    @property
+    def for_a_save(self) -> bytes:
+        return msgspec.json.encode(self._latest)
+
+    def take_from_a_save(self, kept: bytes) -> None:
+        self._latest = max(self._latest, msgspec.json.decode(kept, type=_Dated))
+
+    def _read(self) -> _Dated:
+        stored = self._stored.peek() or 0
+        return (0.0, stored) if isinstance(stored, int) else stored  # 0.6.0 stored no date
+
+
 class JobRecords:
     """One job's posted values in the registry."""
 
@@ -135,9 +176,8 @@ class JobRecords:
         key = f"reports/{self.job}/{record.run}.{record.epoch}"
         return DurableValue(self.registry, key, kind, self._shared_key("reports", record))
 
-    def length(self, record: JobRecord) -> PostedValue[int]:
-        """The iterations that were asked of this run since it began."""
-        return DurableValue(self.registry, finding_key(record.run, "length"), int)
+    def length(self, record: JobRecord) -> AskedLength:
+        return AskedLength(self.registry, finding_key(record.run, "length"))
 
     def collected(self, record: JobRecord) -> PostedValue[bool]:
         """Whether a command has had the report, which stays for any other that is attached."""

@@ -22,8 +22,12 @@ from nearhit.scans.source import ScanSource
 def open_files(source: ScanSource) -> Scan:
     source = source.checked()
     for name in source.files:
-        if not Path(name).exists():
-            raise NearhitError(f"{name} does not exist")
+        try:
+            Path(name).stat()
+        except (FileNotFoundError, NotADirectoryError):
+            raise NearhitError(f"{name} does not exist") from None
+        except OSError as error:
+            raise NearhitError(f"cannot read {name}: {error.strerror}") from None
     with ExitStack() as files:
         layout = _layout(source, files)
         if source.flat_file_name:

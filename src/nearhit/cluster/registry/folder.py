@@ -13,6 +13,7 @@ batches are freed, so their writers check afterwards that the number was still a
 import errno
 import os
 import shutil
+import stat
 from collections.abc import Iterator, Mapping
 from contextlib import contextmanager, suppress
 from pathlib import Path
@@ -57,7 +58,7 @@ class FolderRegistry:
             if create and not all(part.is_dir() for part in parts):
                 make_folder(self._folder)
                 for part in parts:
-                    part.mkdir(exist_ok=True)
+                    self._make(part)
                 sync_folder(self._folder)
 
     def get(self, key: str) -> Record | None:
@@ -82,13 +83,13 @@ class FolderRegistry:
         with self._operation():
             nfs.refresh(self._records)
             if version == 0:
-                folder.mkdir(exist_ok=True)
+                self._make(folder)
                 sync_folder(self._records)
             elif not _has_version(folder, version):
                 return False
             swapped = False
             with self._unless_deleted():
-                with draft(folder, seal(self._secret, key, value), durable=True) as source:
+                with self._draft(folder, seal(self._secret, key, value)) as source:
                     swapped = claim(source, folder / str(version + 1))
                 if swapped:
                     sync_folder(folder)
@@ -96,7 +97,7 @@ class FolderRegistry:
 
     def post(self, key: str, value: bytes) -> None:
         sealed = seal(self._secret, key, value)
-        with self._operation(), draft(self._posts, sealed, durable=False) as source:
+        with self._operation(), self._draft(self._posts, sealed, durable=False) as source:
             source.replace(self._posts / _file_name(key))
             nfs.announce(self._posts)
 
@@ -126,7 +127,7 @@ class FolderRegistry:
 
     def publish(self, rows: Mapping[str, bytes]) -> None:
         sealed = seal(self._secret, "roster", msgspec.msgpack.encode(dict(rows)))
-        with self._operation(), draft(self._roster, sealed, durable=True) as source:
+        with self._operation(), self._draft(self._roster, sealed) as source:
             while True:
                 number = max(_numbers(self._roster), default=0) + 1
                 while not claim(source, self._roster / str(number)):
@@ -190,13 +191,24 @@ class FolderRegistry:
     def _summarise(self) -> None:
         last, rows = self._since(0)
         kept = msgspec.msgpack.encode({row: value for row, value in rows.items() if value})
-        with draft(self._roster, seal(self._secret, "roster", kept), durable=True) as source:
+        with self._draft(self._roster, seal(self._secret, "roster", kept)) as source:
             claim(source, self._roster / f"{_SUMMARY}{last}")
         sync_folder(self._roster)
         old = [str(n) for n in sorted(_numbers(self._roster)) if n <= last - _BATCHES_KEPT]
         old += [f"{_SUMMARY}{n}" for n in _numbers(self._roster, _SUMMARY) if n < last]
         for name in old:  # oldest first: while a batch is there, so are all after it
             (self._roster / name).unlink(missing_ok=True)
+
+    def _make(self, folder: Path) -> None:
+        with suppress(FileExistsError):
+            folder.mkdir()
+            _share(folder, stat.S_IRWXG)
+
+    @contextmanager
+    def _draft(self, folder: Path, content: bytes, durable: bool = True) -> Iterator[Path]:
+        with draft(folder, content, durable=durable) as made:
+            _share(made, stat.S_IRGRP)
+            yield made
 
     @contextmanager
     def _unless_deleted(self) -> Iterator[None]:
@@ -215,6 +227,13 @@ class FolderRegistry:
             yield
         except OSError as error:
             raise RegistryUnavailable(f"the registry in {self._folder} failed: {error}") from None
+
+
+def _share(path: Path, rights: int) -> None:
+    """In a folder that a group can write, one member's umask must not shut the others out."""
+    mode = stat.S_IMODE(path.stat().st_mode)
+    if mode & rights != rights and path.parent.stat().st_mode & stat.S_IWGRP:
+        path.chmod(mode | rights)
 
 
 def _file_name(key: str) -> str:

@@ -74,7 +74,7 @@ class Watch(Generic[Report]):
         self._without_holders = 0.0  # seconds
         self.started_at: float | None = None
         """When a leader was first heard from, on the monotonic clock."""
-        self._queued = False
+        self._queued = self._is_forgotten = False
         self._rests_until = 0.0
         self._trouble = ""
         """Why the registry takes no writes."""
@@ -88,11 +88,20 @@ class Watch(Generic[Report]):
         earlier = self._job_records.orders.peek()
         relays = dict.fromkeys((*self._orders.relays, *(earlier.relays if earlier else ())))
         self._job_records.orders.post(replace(self._orders, relays=(*relays,)[:_MOST_COMMANDS]))
+        self._is_forgotten = False
+
+    def is_forgotten(self) -> bool:
+        """Whether the registry has gone back to before this command last gave its orders."""
+        if not self._is_forgotten and (listed := self._job_records.orders.peek()):
+            is_left_out = self._orders.relays[0] not in listed.relays
+            self._is_forgotten = is_left_out and len(listed.relays) < _MOST_COMMANDS
+        return self._is_forgotten
 
     def _stay_listed(self) -> None:
         """Another command's orders may have left this one out."""
         listed = self._job_records.orders.peek()
         if listed and self._orders.relays[0] not in listed.relays:
+            self.is_forgotten()  # while that still shows
             relays = (*self._orders.relays, *listed.relays)[:_MOST_COMMANDS]
             self._job_records.orders.post(replace(listed, relays=relays))
 

@@ -170,6 +170,8 @@ class State:
             raise NearhitError(f"{name} is saved, so ask for it before resume()")
         values = self._arrays.allocate(array).view()  # the caller may give theirs another shape
         self._declared.append((array, values))
+        if array.saves is not Saves.ONCE:
+            self._pager.keep_from_forks(values)
         return values
 
     def rows(self, values: np.ndarray) -> slice:

@@ -37,6 +37,7 @@ from nearhit.team.mesh import MeshBroken
 _BEAT = 0.2
 _BEATS_TO_A_LOOK = 2
 _RECENT = 10
+_LENGTH = "length"
 PARK_AFTER = 60.0
 """Seconds for which a solved job keeps its nodes while it lacks a command."""
 _PARKING_SECONDS = 5.0
@@ -108,7 +109,7 @@ class BaseEpoch(ABC):
         self._job_records = JobRecords(cluster.registry, job)
         self._orders = self._job_records.orders.peek() or Orders(Settings())
         self._asked_length = self._job_records.length(record)
-        self._length = self._leads and self._asked_length.peek()
+        self._length = self._leads and self._asked_length.follow()
         self._ledger = Ledger(cluster.registry, job)
         self._link = link = link or Link(self._job_records, cluster.secret, mesh)
         self._progress = Progress(job, iterations, nodes=mesh.size, epoch=record.epoch)
@@ -179,6 +180,7 @@ class BaseEpoch(ABC):
             self._cluster, self._job, self._record.epoch, self._node, self._team.members,
             arrays.pager, snapshot, settings.copies,
         )  # fmt: skip
+        self._saved_findings = saver.large_findings
         stack.callback(saver.close)
         # Again, to unblock every thread before the stack's callbacks wait for them.
         stack.push(self._end_on_failure)
@@ -192,6 +194,11 @@ class BaseEpoch(ABC):
     def _iterate(self, solver: Solver, pool: Executor, pace: Pace | None = None) -> bool:
         """True after the last iteration, and False if the job was told to stop before it."""
         self._solver, pace = solver, pace or Pace()
+        if self._leads:
+            manifest = self._saving.manifest
+            if manifest and (kept := manifest.findings.get(_LENGTH)):
+                self._asked_length.take_from_a_save(kept)
+            self._follow_the_length()
         self._steer(self._mesh.share(self._length or 0, int))
         if self._mesh.share(self._saving.announces(solver.iteration), bool):
             self._clear_debts()
@@ -226,6 +233,11 @@ class BaseEpoch(ABC):
         self._solver = solver
         if self._saving.can_save:
             self._link.await_commands_for(PARK_AFTER)
+
+    def _follow_the_length(self) -> None:
+        self._length = self._asked_length.follow()
+        if self._started:
+            self._saved_findings[_LENGTH] = self._asked_length.for_a_save
 
     def _steer(self, length: int) -> None:
         """Collective. A request counts once, so the solver may also choose its own end."""
@@ -339,7 +351,7 @@ class BaseEpoch(ABC):
                     self._on_beat()
                     self._look_for_drains()
                     if not self._progress.beat % _BEATS_TO_A_LOOK:
-                        self._length = self._asked_length.peek()
+                        self._follow_the_length()
                         self._look_for_urgent_jobs()
             self._mesh.ended.wait(_BEAT)
 

@@ -32,6 +32,9 @@ class LateDisks:
         """All those of the job that some disk has held."""
         self._untried, self._refused = disks.runs, set[str]()
 
+    def ask_all_again(self) -> None:
+        self._lives = set()
+
     def go_over(self, record: JobRecord) -> bool:
         """Have the job take another run's further save. False if none has come."""
         if new := [node for node in solving_nodes(self._cluster) if node.life not in self._lives]:

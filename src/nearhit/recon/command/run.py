@@ -73,9 +73,10 @@ class Run:
         cluster = self._cluster
         with reaching.serve(self.nodes(), cluster.secret, relay.answer) as server:
             orders, is_new = self._orders(server.address), not self._resumed
-            yield Watch(
+            self._watch = Watch(
                 cluster, self.job, self._ticket(), orders, relay, watcher, is_new, self._on_record
             )
+            yield self._watch
 
     def _orders(self, address: Address) -> Orders:
         options = self._options
@@ -210,7 +211,18 @@ class Run:
     def _on_record(self, record: JobRecord) -> None:
         self._follow(record)
         if self._options.cluster and awake() - self._late_asked_at > _LATE_DISKS_SECONDS:
+            if record.status == "running" and self._watch.is_forgotten():
+                self._submit_again(record)
             self._ask_late_disks(record)
+
+    def _submit_again(self, record: JobRecord) -> None:
+        """A restored registry has an earlier command's specification, and perhaps its run."""
+        if self._late:
+            self._late.ask_all_again()
+        if record.run == self._run:
+            if self._late:  # a collect has none, and stores no specification
+                self._ledger.store_spec(msgspec.json.encode(self.spec), record)
+            self._watch.give_orders()
 
     def _ask_late_disks(self, record: JobRecord) -> None:
         self._late_asked_at = awake()

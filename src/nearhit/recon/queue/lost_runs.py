@@ -63,10 +63,10 @@ def go_over(cluster: Cluster, job: str, review: Review) -> None:
         return
     record = disks.catch_up(record)
     for lost in sorted(disks.later_runs(record), key=lambda each: -disks.furthest(each.run)):
-        spec = review(disks, lost) if _is_ahead(cluster, lost) else None
+        spec = review(disks, lost) if _is_ahead(cluster, disks, lost) else None
         if spec:  # or the crash of a lone holder would stop the job
             disks.restore_copies(lost)
-        if not (spec and _is_ahead(cluster, lost)):  # both can take long
+        if not (spec and _is_ahead(cluster, disks, lost)):  # both can take long
             continue
         if not _fits(cluster, prepared_job(cluster.registry, spec, record), record):
             continue
@@ -83,14 +83,15 @@ def go_over(cluster: Cluster, job: str, review: Review) -> None:
         return
 
 
-def _is_ahead(cluster: Cluster, lost: JobRecord) -> bool:
-    """Whether its save is whole, and further than the job has got by now."""
+def _is_ahead(cluster: Cluster, disks: Recall, lost: JobRecord) -> bool:
+    """Whether its save is whole, and further than the job has got in a run that hasn't ended."""
     job_records = JobRecords(cluster.registry, job_of(lost.run))
     record, progress = job_records.ledger.read(), job_records.progress.peek()
     if not (record and lost.saved and is_whole(cluster, lost)):
         return False
     saved = record.saved.iteration if record.saved and is_whole(cluster, record) else -1
-    if lost.saved.iteration <= max(saved, progress.iteration if progress else 0):
+    reached = max(saved, progress.iteration if progress else 0)
+    if lost.saved.iteration <= reached and not disks.is_followed(record.run):
         return False
     volumes = read_spec(job_records.ledger.spec(record)).gathered
     return not any(staging.is_published(volume, record.run) for volume in volumes)

@@ -194,7 +194,7 @@ class Epoch(BaseEpoch):
             self._kept_start: KeptStart | None = None
             self._discarded: Tally | None = None
             refills = self._load() if self._record.saved else self._read()
-            saver.large_findings = {_FORMAT: b"%d" % FORMAT}
+            saver.large_findings[_FORMAT] = b"%d" % FORMAT
             if self._leads and self._spec.request.checks:
                 saver.large_findings[_SAMPLES] = self._findings.samples.get() or b""
             if problem.direct:

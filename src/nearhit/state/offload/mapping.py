@@ -31,6 +31,7 @@ def _bind(name: str, result: type, *arguments: type) -> Callable[..., int]:
 _int, _long = ctypes.c_int, ctypes.c_ssize_t
 _mmap = _bind("mmap", _long, _long, _long, _int, _int, _int, _long)
 _madvise = _bind("madvise", _int, _long, _long, _int)
+_mprotect = _bind("mprotect", _int, _long, _long, _int)
 _sync_file_range = _bind("sync_file_range", _int, _int, _long, _long, _int)
 
 
@@ -78,6 +79,10 @@ class Mapping:
     def as_bytes(self) -> np.ndarray:
         """The whole mapping. Every view of it keeps this array, and the memory, alive."""
         return np.frombuffer(self._memory, np.uint8, self._length, self._lead)
+
+    def forbid(self) -> None:
+        """From now on, any use of the part that is in the file faults."""
+        _check(_mprotect(self.address, self.size, 0))
 
     def idle(self, pages: range) -> list[int]:
         """Those that have no user, present or coming."""

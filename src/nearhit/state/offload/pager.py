@@ -28,6 +28,15 @@ _PAGES_A_TASK = 2
 _QUEUE_DEPTH = 6
 
 Item = TypeVar("Item")
+_kept_from_forks = weakref.WeakSet[Mapping]()
+
+
+def _forbid_in_a_child() -> None:
+    for mapping in _kept_from_forks:
+        mapping.forbid()
+
+
+os.register_at_fork(after_in_child=_forbid_in_a_child)
 
 
 def in_memory(shape: tuple[int, ...], dtype: DTypeLike) -> np.ndarray:
@@ -201,6 +210,11 @@ class Pager:
         """Call `on_damage`, instead of failing, before damage to these views' arrays is used."""
         for mapping, _ in self._spans(views):
             mapping.file.on_damage = on_damage
+
+    def keep_from_forks(self, array: np.ndarray) -> None:
+        """A forked child gets a snapshot of ordinary memory, but would see a file change."""
+        if mapping := self._mapping_of(array):
+            _kept_from_forks.add(mapping)
 
     def is_offloaded(self, view: np.ndarray) -> bool:
         """Whether any of it lies on the disk."""
