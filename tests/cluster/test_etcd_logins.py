@@ -87,6 +87,13 @@ def test_a_refusal_is_only_a_delay_once_etcd_has_served(guarded, tmp_path):
         node.peek("k")
 
 
+def test_a_node_goes_on_once_etcd_wants_no_more_logins(guarded):
+    node = EtcdRegistry(guarded[1], b"", 10)
+    node.post("k", b"v")
+    administer(node, ("disable", {}))
+    assert node.peek("k") == b"v"
+
+
 def test_a_stall_costs_no_login(guarded):
     etcd, url = guarded
     node = EtcdRegistry(url, b"", 60)

@@ -167,6 +167,47 @@ def test_a_stuck_high_job_goes_behind_all_that_wait(desk):
     assert desk.running() == ["low"] and not desk.suspend()
 
 
+@pytest.mark.parametrize("then", ["its command returns", "it is made high", "a node returns"])
+def test_a_job_that_was_stuck_has_its_priority_again_once_that_may_be_over(desk, then):
+    desk.submit("stuck", 9, None if then == "it is made high" else "high")
+    desk.submit("low", 9, "low")
+    desk.queue.send_back("stuck")
+    desk.queue.advance()
+    assert not desk.suspend()
+    if then == "its command returns":
+        desk.submit("stuck", 9)
+    elif then == "it is made high":
+        desk.queue.set_priority("stuck", "high")
+    else:
+        desk.nodes[1] = msgspec.structs.replace(desk.nodes[1], life="its next")
+        desk.queue.advance()
+    assert desk.suspend() == ["low"] and desk.running() == ["stuck"]
+
+
+def test_a_job_that_has_risen_to_the_top_holds_up_no_high_job_and_comes_next(desk):
+    for job, gb, priority in ("a", 4, None), ("b", 4, None), ("patient", 9, "low"):
+        desk.submit(job, gb, priority)
+    desk.end("a", after=2 * line.AGEING)
+    desk.queue.set_priority("patient", "normal")
+    assert desk.queue.ticket("patient").is_at_the_top
+    desk.submit("urgent", 8, "high")
+    assert desk.suspend() == ["b"] and desk.running() == ["urgent"]
+    desk.submit("another", 8, "high")
+    desk.end("urgent")
+    assert desk.running() == ["patient"]
+
+
+@pytest.mark.parametrize("is_set_later", [False, True])
+def test_a_job_that_failed_keeps_its_priority(desk, is_set_later):
+    desk.submit("job", 9, None if is_set_later else "low")
+    if is_set_later:
+        desk.queue.set_priority("job", "low")
+    Ledger(desk.cluster.registry, "job").set_status(None, "failed")
+    desk.queue.advance()
+    desk.submit("job", 9)
+    assert desk.queue.ticket("job").priority == "low"
+
+
 def test_a_job_that_failed_as_it_waited_frees_its_output_and_its_turn(desk):
     for job in "first", "a", "b", "c":
         desk.submit(job, 9)

@@ -134,5 +134,5 @@ def test_silent_strangers_do_not_lock_members_out(address):
 def test_another_protocol_version_is_named():
     opening = bytearray(Handshake(SECRET, client=True).opening)
     opening[7] += 1
-    with pytest.raises(Unauthenticated, match=r"another release .* version 7, not 6"):
+    with pytest.raises(Unauthenticated, match=r"another release .* version 8, not 7"):
         Handshake(SECRET, client=False).feed(bytes(opening))

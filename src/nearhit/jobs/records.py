@@ -179,6 +179,9 @@ class JobRecords:
     def length(self, record: JobRecord) -> AskedLength:
         return AskedLength(self.registry, finding_key(record.run, "length"))
 
+    def priority(self, record: JobRecord) -> PostedValue[str]:
+        return DurableValue(self.registry, finding_key(record.run, "priority"), str)
+
     def collected(self, record: JobRecord) -> PostedValue[bool]:
         """Whether a command has had the report, which stays for any other that is attached."""
         key = f"collected/{self.job}/{record.run}"

@@ -7,6 +7,7 @@ import signal
 import subprocess
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
+from functools import partial
 from types import SimpleNamespace
 
 import msgspec
@@ -15,7 +16,7 @@ import pytest
 import nearhit
 from nearhit import NearhitError
 from nearhit.cluster import cluster_folder
-from nearhit.cluster.handle import Cluster
+from nearhit.cluster.handle import Cluster, Member
 from nearhit.cluster.launch import local
 from nearhit.engine.error_limits import CLOSING_ITERATIONS
 from nearhit.jobs.records import JobRecords, Progress
@@ -118,6 +119,16 @@ def test_the_command_says_where_a_running_job_ends(scan, tmp_path, gate, cluster
         report = nearhit.reconstruct(scan, out=tmp_path / "v.h5", **options)
     assert said == [9000, report.iterations] and report.iterations == len(report.change) < 9000
     assert not report.recoveries and report.plans_errors == (cache == "on")
+
+
+def test_nodes_of_another_release_are_not_steered(tmp_path, monkeypatch):
+    cluster = Cluster.open(tmp_path / "cluster", create=True)
+    JobRecords(cluster.registry, "j").ledger.create(msgspec.json.encode(Spec(10)))
+    monkeypatch.setattr(Cluster, "members", lambda _: [Member(name="old", protocol=5)])
+    monkeypatch.setattr("nearhit.wire.handshake.speaks", lambda *_: True)
+    for steer in nearhit.finish_job, partial(nearhit.set_job, iterations=20):
+        with pytest.raises(NearhitError, match="another release"):
+            steer(cluster.spec, "j")
 
 
 def test_a_job_that_is_writing_its_volume_says_that_it_is_too_late(tmp_path, monkeypatch):

@@ -22,6 +22,7 @@ from nearhit.cluster.options import Programs
 from nearhit.jobs.queue import endings, room
 from nearhit.jobs.queue.admission import Queue
 from nearhit.jobs.queue.room import Reservation
+from nearhit.jobs.team import gave_way
 from nearhit.state.disks.peers import Peers
 from nearhit.state.disks.protocol import Space
 from nearhit.state.disks.store import PackStore
@@ -86,6 +87,10 @@ def submit_and_leave(cluster, scan, out, *words):
         process.communicate()
 
 
+def after(job, order):
+    return order[order.index(job) + 1 :] if job in order else []
+
+
 def test_eight_jobs_of_mixed_sizes_all_finish_within_the_memory(up, tmp_path):
     limit = 600 << 20
     cluster, most = up(limit), []
@@ -98,16 +103,21 @@ def test_eight_jobs_of_mixed_sizes_all_finish_within_the_memory(up, tmp_path):
             states.add(now.state)
             held = [holding.reservation.memory for holding in Queue(cluster).holdings(but="")]
             most.append((len(held), sum(held)))
+            orders.append([ticket.job for ticket in Queue(cluster).tickets()])
 
         scan = tmp_path / f"{sizes[number]}.h5"
         together.wait()
         out = tmp_path / f"v{number}.h5"
         return solve(cluster, scan, out, slices=sizes[number] // 2, progress=progress)
 
-    states, together = set(), threading.Barrier(8)
+    states, orders, together = set(), [], threading.Barrier(8)
     with ThreadPoolExecutor(8) as pool:
         reports = list(pool.map(run, range(8)))
-    assert not any(report.recoveries for report in reports)
+    for report in reports:  # nothing fails, but a guest gives way to a job that came before it
+        later = {job for order in orders for job in after(report.job, order)}
+        earlier = {other.job for other in reports} - later - {report.job}
+        assert all(each.planned for each in report.recoveries)
+        assert {each.reason for each in report.recoveries} <= set(map(gave_way, earlier))
     assert "queued" in states
     assert max(count for count, _ in most) > 1
     assert max(memory for _, memory in most) <= limit

@@ -338,8 +338,10 @@ class EtcdRegistry:
         with closing(self._connect_to(*self._members[member])) as connection, without_sigpipe():
             connection.connect()
             connection.sock.settimeout(seconds)
-            answer = self._answer(connection, *_post(connection, "auth/authenticate", body, ""))
-        return str(answer["token"])
+            status, content = _post(connection, "auth/authenticate", body, "")
+            if b"authentication is not enabled" in content:  # so it refuses every token
+                return ""
+            return str(self._answer(connection, status, content)["token"])
 
     def _answer(self, connection: http.client.HTTPConnection, status: int, content: bytes) -> Json:
         if status == HTTPStatus.OK:

@@ -14,6 +14,7 @@ from nearhit.clock import awake
 from nearhit.cluster.handle import Cluster
 from nearhit.cluster.registry.base import RegistryUnavailable
 from nearhit.errors import NearhitError
+from nearhit.jobs.client.reaching import check_releases
 from nearhit.jobs.kinds import Job, load_job
 from nearhit.jobs.queue.admission import Queue
 from nearhit.jobs.queue.line import Priority
@@ -35,7 +36,8 @@ def finish_job(cluster: str | os.PathLike[str], job: str) -> int:
     `cluster` is a standing one, or a work folder. A cached solve first closes its errors, which
     takes a few iterations.
     """
-    steering = _Steering(Cluster.open(cluster), job)
+    check_releases(handle := Cluster.open(cluster))
+    steering = _Steering(handle, job)
     if not steering.reached:
         raise NearhitError(
             f"job {job} has made no iteration yet; shorten it with `jobs set`, or cancel it"
@@ -51,7 +53,7 @@ def set_job(
     priority: Priority | None = None,
 ) -> int | None:
     """Change an unfinished job. Given `iterations`, returns how many it will make."""
-    handle = Cluster.open(cluster)
+    check_releases(handle := Cluster.open(cluster))
     if iterations is None and priority is None:
         raise NearhitError("give --iterations or --priority")
     if priority not in (None, *get_args(Priority)):

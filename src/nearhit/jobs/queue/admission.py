@@ -10,6 +10,7 @@ import os
 import time
 from collections.abc import Callable
 from contextlib import suppress
+from typing import cast
 
 from msgspec.structs import replace
 
@@ -69,6 +70,8 @@ class Queue:
         One that has `ended` as it waited leaves now, or else when its turn comes.
         """
         placing = Placing(self._cluster)
+        if joining:
+            joining = replace(joining, priority=self._kept_priority(joining.job, joining.priority))
 
         def update(tickets: list[Ticket]) -> list[Ticket]:
             paths = set(joining.outputs if joining else ())
@@ -93,8 +96,19 @@ class Queue:
             self.advance()
 
     def set_priority(self, job: str, priority: line.Priority) -> None:
+        self._kept_priority(job, priority)
         self._change(lambda tickets: line.with_priority(tickets, job, priority))
         self.advance()
+
+    def _kept_priority(self, job: str, given: line.Priority | None) -> line.Priority | None:
+        """The last that was given. It stays with the run, which loses its ticket if it fails."""
+        job_records = JobRecords(self._cluster.registry, job)
+        if not (record := job_records.ledger.read()) or not record.needs_state:
+            return given
+        kept = job_records.priority(record)
+        if given:
+            kept.post(given)
+        return cast(line.Priority | None, given or kept.peek())
 
     def suspend(self, job: str) -> None:
         """Free the room of a job that has ended its epoch to give way. It keeps its place."""
@@ -114,13 +128,14 @@ class Queue:
 
     def send_back(self, job: str, is_parked: bool = False) -> None:
         """Stop a job's workers and put it last. It will go on from its save."""
+        nodes = Placing(self._cluster).nodes_digest
 
         def update(tickets: list[Ticket]) -> list[Ticket]:
             if not (own := next((t for t in tickets if t.job == job and t.reservation), None)):
                 return tickets
             rest = [ticket for ticket in tickets if ticket is not own]
             own = replace(line.stopped(own, "", time.time()), is_parked=is_parked)
-            return [*rest, own if is_parked else line.behind(own, rest)]
+            return [*rest, own if is_parked else line.behind(own, rest, nodes)]
 
         self._change(update)
         self.advance()
@@ -184,7 +199,7 @@ def _joined(tickets: list[Ticket], new: Ticket, placing: Placing) -> list[Ticket
     if not (old := next((ticket for ticket in tickets if ticket.job == new.job), None)):
         return [*tickets, placing.described(replace(new, owner=_user(), since=time.time()))]
     joined = replace(old, outputs=new.outputs, nodes=new.nodes, copies=new.copies, is_parked=False)
-    tickets = [joined if ticket is old else ticket for ticket in tickets]
+    tickets = [line.unstuck(joined) if ticket is old else ticket for ticket in tickets]
     return line.with_priority(tickets, new.job, new.priority) if new.priority else tickets
 
 

@@ -47,6 +47,8 @@ class Ticket(msgspec.Struct, frozen=True):
     """Whether it runs in room that a job ahead of it could not use yet."""
     gives_way_to: str = ""
     """The job for which it has been suspended or, while it still runs, is to stop at a save."""
+    stuck_among: str = ""
+    """If it has been sent behind the others, a digest of the nodes that were up."""
 
     @property
     def level(self) -> int:
@@ -82,9 +84,22 @@ def guests_behind(head: Ticket, tickets: list[Ticket]) -> list[Ticket]:
 
 def with_priority(tickets: list[Ticket], job: str, priority: Priority) -> list[Ticket]:
     """A guest that thereby passes all the jobs that wait has its turn."""
-    tickets = [replace(t, priority=priority) if t.job == job else t for t in tickets]
+    tickets = [unstuck(replace(t, priority=priority)) if t.job == job else t for t in tickets]
     first = next((t.job for t in in_order(tickets) if t.wants_room or t.job == job), None)
     return [replace(t, is_guest=False) if t.job == job == first else t for t in tickets]
+
+
+def first_urgent(tickets: list[Ticket]) -> Ticket | None:
+    """The first waiting job that may suspend others. Any ahead of it have risen to the top."""
+    return next((t for t in waiting(tickets) if t.priority == "high" and t.is_at_the_top), None)
+
+
+def in_turn(tickets: list[Ticket]) -> list[Ticket]:
+    """Those that wait, but that room goes first to the job for which it was made."""
+    ordered, urgent = waiting(tickets), first_urgent(tickets)
+    if urgent and any(ticket.gives_way_to == urgent.job for ticket in ordered):
+        return sorted(ordered, key=lambda ticket: ticket is not urgent)
+    return ordered
 
 
 def suspendable(head: Ticket, tickets: list[Ticket], now: float) -> list[Ticket]:
@@ -96,7 +111,7 @@ def suspendable(head: Ticket, tickets: list[Ticket], now: float) -> list[Ticket]
 
 
 def started(ticket: Ticket, reservation: Reservation, is_guest: bool, now: float) -> Ticket:
-    ticket = replace(ticket, age=max(ticket.age, 0.0))
+    ticket = unstuck(ticket)
     return replace(ticket, reservation=reservation, is_guest=is_guest, gives_way_to="", since=now)
 
 
@@ -107,10 +122,15 @@ def stopped(ticket: Ticket, gives_way_to: str, now: float, in_vain: bool = False
     return replace(ticket, reservation=None, gives_way_to=gives_way_to, since=now)
 
 
-def behind(ticket: Ticket, others: list[Ticket]) -> Ticket:
+def behind(ticket: Ticket, others: list[Ticket], nodes: str) -> Ticket:
     """At the lowest level that waits, or a stuck job would only take the same room again."""
     lowest = min([ticket.own_level, *(other.level for other in waiting(others))])
-    return replace(ticket, age=AGEING * (lowest - ticket.own_level))
+    return replace(ticket, age=AGEING * (lowest - ticket.own_level), stuck_among=nodes)
+
+
+def unstuck(ticket: Ticket) -> Ticket:
+    """At its own level again, since what it lacked may have come."""
+    return replace(ticket, age=max(ticket.age, 0.0), stuck_among="")
 
 
 def aged_by(ended: Ticket, tickets: list[Ticket], now: float) -> list[Ticket]:

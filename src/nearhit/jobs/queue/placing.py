@@ -5,6 +5,7 @@ from collections.abc import Sequence
 from contextlib import suppress
 from functools import cache, cached_property
 
+import xxhash
 from msgspec.structs import replace
 
 from nearhit.cluster.handle import Cluster, Member
@@ -49,29 +50,47 @@ class Placing:
     def admit(self, tickets: list[Ticket]) -> list[Ticket]:
         """Jobs start in order. Once the head doesn't fit, it gets room or others use it."""
         now = time.time()
+        tickets = [
+            line.unstuck(t) if t.stuck_among and t.stuck_among != self.nodes_digest else t
+            for t in tickets
+        ]
         queue = {t.job: replace(t, gives_way_to="") if t.reservation else t for t in tickets}
-        for head in line.waiting(tickets):
+        for head in line.in_turn(tickets):
             if not self.is_running(head.job):
                 del queue[head.job]
                 continue
             tickets = [*queue.values()]
             if isinstance(outcome := self._reserve(head, tickets), str):
-                self.shortage, guests = outcome, line.guests_behind(head, tickets)
-                savers = line.suspendable(head, tickets, now) if self._can_save else []
-                leaving = self._fewest(head, tickets, list({t.job: t for t in savers + guests}))
+                self.shortage = outcome
+                leaving, must_save = self._to_leave(head, tickets, now)
+                if must_save:
+                    return self._giving_way(head, tickets, leaving)
                 if not leaving:
-                    return self._with_guests(head, queue, now)
-                if not leaving.isdisjoint(ticket.job for ticket in savers):
-                    self.shortage = f"{_jobs(sorted(leaving))} to stop at a save"
-                    return [
-                        replace(t, gives_way_to=head.job) if t.job in leaving else t
-                        for t in tickets
-                    ]
+                    return self._passing(head, self._with_guests(head, queue, now), now)
                 queue |= {job: line.stopped(queue[job], head.job, now) for job in leaving}
                 if isinstance(outcome := self._reserve(head, [*queue.values()]), str):
                     break
             queue[head.job] = line.started(head, outcome, False, now)
         return [*queue.values()]
+
+    def _to_leave(self, head: Ticket, tickets: list[Ticket], now: float) -> tuple[set[str], bool]:
+        """The jobs that must make room for it, and whether any of them saves first."""
+        savers = line.suspendable(head, tickets, now) if self._can_save else []
+        may_leave = {ticket.job: ticket for ticket in savers + line.guests_behind(head, tickets)}
+        leaving = self._fewest(head, tickets, [*may_leave])
+        return leaving, not leaving.isdisjoint(ticket.job for ticket in savers)
+
+    def _giving_way(self, head: Ticket, tickets: list[Ticket], leaving: set[str]) -> list[Ticket]:
+        self.shortage = f"{_jobs(sorted(leaving))} to stop at a save"
+        return [replace(t, gives_way_to=head.job) if t.job in leaving else t for t in tickets]
+
+    def _passing(self, head: Ticket, tickets: list[Ticket], now: float) -> list[Ticket]:
+        """A head that has only risen to the top can't make room, but a high job behind it can."""
+        urgent = line.first_urgent(tickets)
+        if not (urgent and urgent.job != head.job and self.is_running(urgent.job)):
+            return tickets
+        leaving, must_save = self._to_leave(urgent, tickets, now)
+        return self._giving_way(urgent, tickets, leaving) if must_save else tickets
 
     def _fewest(self, head: Ticket, tickets: list[Ticket], may_leave: Sequence[str]) -> set[str]:
         """The jobs without which the head fits, sparing the first. Empty if it never would."""
@@ -128,6 +147,11 @@ class Placing:
     @cached_property
     def _nodes(self) -> list[Member]:
         return room.solving_nodes(self._cluster)
+
+    @cached_property
+    def nodes_digest(self) -> str:
+        """It changes whenever a node comes, goes or starts again."""
+        return xxhash.xxh3_64_hexdigest(" ".join(node.life for node in self._nodes).encode())
 
     @property
     def _can_save(self) -> bool:
