@@ -16,7 +16,7 @@ class BadArgument(NearhitError, ValueError):
 
 
 def real_array(name: str, value: ArrayLike) -> np.ndarray:
-    if np.ma.is_masked(value):
+    if has_masked_values(value):
         raise BadArgument(f"{name} has masked values. Fill them first")
     try:
         array = np.asarray(value)
@@ -25,6 +25,13 @@ def real_array(name: str, value: ArrayLike) -> np.ndarray:
     if array.dtype.kind not in "biuf":
         raise BadArgument(f"{name} must hold real numbers, but its dtype is {array.dtype}")
     return array
+
+
+def has_masked_values(value: object) -> bool:
+    """Making an array of a list drops the masks of its items."""
+    if isinstance(value, list | tuple):
+        return any(has_masked_values(item) for item in value if not isinstance(item, int | float))
+    return bool(np.ma.is_masked(value))
 
 
 def finite_stack(

@@ -11,6 +11,7 @@ import pytest
 from scipy.sparse.linalg import lsqr
 
 import nearhit
+from nearhit.checking import real_array
 
 ANGLES = np.random.default_rng(0).uniform(-200, 400, 23)
 SCANS = [  # tilt, detector, slices, axis, size
@@ -209,3 +210,11 @@ def test_a_bad_geometry_is_named(change, error):
     sound = {"angles": ANGLES, "lamino_angle": 20, "detector": (40, 48), "slices": 8}
     with pytest.raises(nearhit.NearhitError, match=error):
         nearhit.Geometry(**sound | change)
+
+
+def test_masked_values_are_refused_also_inside_lists():
+    frame = np.ma.masked_equal(np.eye(3), 1)
+    for value in frame, [frame, frame], ([frame.data], [*frame[None]]), [1.0, np.ma.masked]:
+        with pytest.raises(nearhit.NearhitError, match="masked"):
+            real_array("projections", value)
+    assert real_array("projections", [np.ma.array([1.0, 2.0])]).tolist() == [[1, 2]]

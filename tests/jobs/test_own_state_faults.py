@@ -251,6 +251,19 @@ def test_a_forked_child_never_sees_an_offloaded_array_change(cluster, tmp_path):
     assert launch(cluster, 1, program, memory="64M", scratch=tmp_path) == [[-signal.SIGSEGV, 0]]
 
 
+def test_a_forked_child_that_leaves_the_block_ends_nothing(cluster):
+    def then(state):
+        state.wait()
+        if not (child := os.fork()):
+            state.__exit__(SystemExit)
+            os._exit(0)
+        os.waitpid(child, 0)
+        state.save(3)
+        assert state.wait() == 3
+
+    check(launch(cluster, 1, stirring(2, then=then)), 0, 2)
+
+
 def test_bands_are_cut_by_the_memory_that_they_span(cluster, tmp_path):
     def program(state):
         x = state.array("x", (96, 512, 512), "f4")

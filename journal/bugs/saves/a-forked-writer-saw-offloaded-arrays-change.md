@@ -22,3 +22,5 @@ Arrays that are saved once don't change, so children still read them.
 **Cost.** A child that read an offloaded array while its parent waited now needs a copy.
 
 **Test.** `test_a_forked_child_never_sees_an_offloaded_array_change`.
+
+**Also.** A child that left the block through `sys.exit` closed the connections that it shares with its parent, whose saves then failed. Only the process that opened the state now closes it. The test is `test_a_forked_child_that_leaves_the_block_ends_nothing`.

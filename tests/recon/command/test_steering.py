@@ -22,6 +22,7 @@ from nearhit.engine.error_limits import CLOSING_ITERATIONS
 from nearhit.jobs.records import JobRecords, Progress
 from nearhit.jobs.team import Recovery, Team
 from nearhit.scans.volumes.reading import open_volume
+from nearhit.state.records import Saved, Tile
 from tests.jobs.mixing import Spec
 from tests.recon.jobs import TILT, command, distance, reached, read, start_recon, wait_for
 
@@ -129,6 +130,16 @@ def test_nodes_of_another_release_are_not_steered(tmp_path, monkeypatch):
     for steer in nearhit.finish_job, partial(nearhit.set_job, iterations=20):
         with pytest.raises(NearhitError, match="another release"):
             steer(cluster.spec, "j")
+
+
+def test_finishing_a_stopped_job_that_chose_its_own_end_adds_nothing(tmp_path, monkeypatch):
+    monkeypatch.setattr("nearhit.jobs.client.steering.statuses", lambda _: {"j": "interrupted"})
+    cluster = Cluster.open(tmp_path / "cluster", create=True)
+    job_records = JobRecords(cluster.registry, "j")
+    record = job_records.ledger.create(msgspec.json.encode(Spec(120)))
+    job_records.ledger.commit(record.run, Saved(46, record.epoch, Tile("manifest", 0, "", 0, ())))
+    job_records.progress.post(Progress("j", 46, "writing", 46))
+    assert nearhit.finish_job(cluster.spec, "j") == 46
 
 
 def test_a_job_that_is_writing_its_volume_says_that_it_is_too_late(tmp_path, monkeypatch):

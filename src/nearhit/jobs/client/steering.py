@@ -75,7 +75,8 @@ class _Steering:
         self._asked = self._job_records.length(self._record)
         progress, saved = self._progress(), self._record.saved
         resumed = max(saved.iteration - progress.discarded, 0) if saved else 0
-        self.length = self._asked.peek() or self._stored.iterations
+        is_solved = saved and saved.iteration == progress.iterations  # it may have chosen its end
+        self.length = (is_solved and resumed) or self._asked.peek() or self._stored.iterations
         self.reached = max(progress.iteration - progress.discarded, resumed)
         self._soonest = (
             min(resumed + self._stored.closing_iterations, self.length) if resumed else 1

@@ -134,7 +134,7 @@ class State:
             int(_BANDS_SHARE * (self._memory or 0)) // _BANDS_IN_MEMORY, _MOST_BAND_BYTES
         )
         room = self._memory and self._memory - _BANDS_IN_MEMORY * self._band_bytes
-        self._exits = ExitStack()
+        self._exits, self._pid = ExitStack(), os.getpid()
         folder = Path(scratch or Path(self._node.data_dir, "scratch"))
         self._pager = self._exits.enter_context(Pager(folder, room, is_strict=True))
         self._arrays = NodeArrays(self._pager, ranks.size, ranks.rank)
@@ -253,6 +253,8 @@ class State:
 
     def __exit__(self, kind: type | None, *_: object) -> None:
         """The saves stay. After an exception it doesn't wait, since other ranks may be gone."""
+        if os.getpid() != self._pid:  # a forked child shares the parent's connections
+            return
         with self._exits:
             try:
                 if not kind:
