@@ -10,7 +10,7 @@ from scipy import ndimage
 
 from nearhit import NearhitError
 from nearhit.mosaic import blending, placing
-from nearhit.mosaic.tiles import Tile
+from nearhit.mosaic.tiles import Tile, box_of
 from nearhit.scans.volumes import staging
 from nearhit.scans.volumes.reading import open_volume
 from nearhit.scans.volumes.spec import VolumeSpec, format_for
@@ -179,3 +179,77 @@ def test_an_overlap_of_two_densities_is_noted_or_refused(as_tiles, factor):
             placing.place(tiles, motors, None, False, POOL)
     matches = placing.place(tiles, motors, None, is_refused, POOL).matches
     assert ("t1 with t2" in placing.uneven(tiles, matches, placing.NOTED_STEP)) == (factor > 1)
+
+
+def test_each_overlap_is_judged_by_its_own_densities(as_tiles):
+    corners, sample = true_corners(motors := motors_of(1, 3)), texture()
+    sample[..., :115] *= 8
+    tiles = as_tiles([cut(sample, c) * f for c, f in zip(corners, (1, 1, 1.3), strict=True)])
+    with pytest.raises(NearhitError, match="over 10% where they overlap: t1 with t2"):
+        placing.place(tiles, motors, None, False, POOL)
+
+
+def wires(turn):
+    """Parallel to the direction (sin, cos) of this angle, in y and x."""
+    profile = ndimage.gaussian_filter(np.random.default_rng(0).normal(size=(24, 700)), 1.5)
+    z, y, x = np.indices((24, 280, 280))
+    values = ndimage.map_coordinates(
+        profile, [z, 300 + y * np.cos(turn) - x * np.sin(turn)], order=1
+    )
+    return (1 + values / values.std()) * np.hanning(24)[:, None, None] ** 2
+
+
+@pytest.mark.parametrize(("turn", "rows"), [(0, 1), (np.pi / 2, 1), (0.5, 2)])
+def test_parallel_wires_correct_the_motors_only_across_themselves(as_tiles, turn, rows):
+    corners, sample = true_corners(motors := motors_of(rows, 4 - rows)), wires(turn)
+    tiles = as_tiles([cut(sample, corner) for corner in corners], 0.3)
+    placement = placing.place(tiles, motors, "x,y", False, POOL)
+    along, across = [0, np.sin(turn), np.cos(turn)], [0, np.cos(turn), -np.sin(turn)]
+    assert np.ptp((placement.corners - placement.by_motors) @ along) < 0.15
+    assert np.ptp((placement.corners - corners) @ across) < 0.15
+    assert "only parallel lines" in placement.notices()[0]
+
+
+def test_faint_grains_among_wires_place_tiles_along_them(as_tiles):
+    corners, sample = true_corners(motors := motors_of(1, 3)), wires(0) + 0.2 * texture()
+    placement = placing.place(
+        as_tiles([cut(sample, c) for c in corners]), motors, "x,y", False, POOL
+    )
+    assert error_of(placement, corners) < 0.2 and not placement.notices()
+
+
+@pytest.mark.parametrize("wrong", [-8, 8])
+def test_motors_may_be_wrong_by_eight_pixels(as_tiles, wrong):
+    corners = (motors := motors_of(1, 2)) @ placing.MOTOR_AXES["x,y"] + [
+        [0, 20, 20],
+        [0, 20 + wrong, 20],
+    ]
+    tiles = as_tiles([cut(texture(), corner) for corner in corners])
+    assert error_of(placing.place(tiles, motors, "x,y", False, POOL), corners) < 0.15
+
+
+def test_positions_that_only_number_the_tiles_are_refused():
+    with pytest.raises(NearhitError, match="not the tiles' numbers"):
+        placing.overlapping([*"abcdefgh"], motors_of(2, 4) / PITCH * 1.5, np.full(8, WIDTH))
+
+
+def test_relative_tiles_are_levelled_on_their_neighbours(as_tiles):
+    corners, sample = true_corners(motors := motors_of(2, 2)), texture()
+    y, x = np.mgrid[-1 : 1 : WIDTH * 1j, -1 : 1 : WIDTH * 1j]
+    planes = [0, 2 + 0.1 * x, -1 + 0.1 * y, 3]
+    tiles = as_tiles([cut(sample, c) + plane for c, plane in zip(corners, planes, strict=True)])
+    for tile in tiles[1:]:
+        tile.volume.parameters["relative_densities"] = True
+    whole = box_of(np.zeros(3, int), tiles[0].shape)
+    for tile, corner in zip(
+        placing.place(tiles, motors, None, False, POOL).tiles, corners, strict=True
+    ):
+        assert np.abs((tile.read(whole) - cut(sample, corner)).mean(axis=(0, 1))).max() < 0.1
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="the overlap is the same")
+def test_a_tile_of_another_sample_with_the_same_lattice_is_refused(as_tiles):
+    corners = (motors := motors_of(1, 2)) @ placing.MOTOR_AXES["x,y"] + [0, 10, 10]
+    volumes = [cut(2 + lattice() + 0.3 * texture(seed), c) for seed, c in enumerate(corners)]
+    with pytest.raises(NearhitError):
+        placing.place(as_tiles(volumes), motors, "x,y", False, POOL)

@@ -31,6 +31,10 @@ def from_table(tmp_path, text, unit=None):
         "# file,y (mm),x (mm)\n# measured on Monday\ntile 1,0,-0.201\ntile2,0.05,0.1\n",
         '# file  y [um]  x [um]\n"tile 1" 0 -201\ntile2 50 100\n',
         "# y and x were checked\ntile 1,-100.5,0\ntile2,50,25",
+        'file x (mm) y (mm)\n"tile 1" -0.201 0\ntile2 0.1 0.05\n',
+        'Run 7\nn,file,x,y,note\n1,tile 1,-100.5,0,"two\nlines"\n2,tile2,50,25,\n',
+        "file,x,x_error,y,z,rot_z (deg)\ntile 1,-100.5,1,0,3,0\ntile2,50,1,25,9,90\n",
+        "file;x (mm);y (mm)\ntile 1;-0,201;0\ntile2;0,100;0,050\n",
         "# file,y,x\nfile,x,y\ntile 1,-100.5,0\ntile2,50,25",
     ],
 )
@@ -48,6 +52,11 @@ def test_a_table_reads_as_people_save_it(tmp_path, text):
         ("tile 1,0,0\ntile2,nan,1", "must be two numbers"),
         ("tile 1,0,0\ntile2,1,1\ntile2,2,2", "two positions for tile2"),
         ("name,x (yd),y (yd)\ntile 1,0,0\ntile2,1,1", "'yd' is no length"),
+        ("file,x_mm,y_mm,tile_x,tile_y\ntile 1,0,0,0,0\ntile2,1,0,1,0", "'x_mm' and 'tile_x'"),
+        ("file,x,y,z\ntile 1,0,7,0\ntile2,0,7,80", "'z' changes more .* 'x' and 'y'"),
+        ('file,x,y\ntile 1,0,0\ntile2,"1,500",0', "'1,500' .* thousands or decimals"),
+        ("file,x,y\ntile 1,0,0\ntile2,1,500,7", "has the line 'tile2,1,500,7'"),
+        pytest.param(f"tile 1,0,0\ntile2,1,{'1' * 200_000}", "no table", id="a huge cell"),
     ],
 )
 def test_a_bad_table_is_refused_with_its_cause(tmp_path, text, cause):
@@ -93,3 +102,9 @@ def test_other_motors_must_be_named(tmp_path):
 def test_motors_that_say_nothing_are_refused(tmp_path, motors, cause):
     with pytest.raises(NearhitError, match=cause):
         motor_positions(files(tmp_path, motors), None, None, None, None)
+
+
+@pytest.mark.parametrize(("axis", "expected"), [("x", [60, 0]), ("y", [0, 60]), ("z", [0, 60])])
+def test_a_lone_motor_keeps_its_place_among_the_axes(tmp_path, axis, expected):
+    scans = files(tmp_path, {f"{MOTORS}/{each}": (0, 60 * (each == axis)) for each in "xyz"})
+    assert motor_positions(scans, None, None, None, None).tolist() == [[0, 0], expected]

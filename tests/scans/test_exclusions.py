@@ -65,6 +65,16 @@ def test_a_mask_counts_in_the_frames_as_they_are_stored(tmp_path):
     assert_mended(path, truth, mask=mask, flip="both", start_row=2)
 
 
+@pytest.mark.parametrize(("orientation", "flip"), [(4, "none"), (4, "left-right"), (6, "none")])
+def test_a_mask_that_declares_another_orientation_is_refused(tmp_path, orientation, flip):
+    mask, path = tmp_path / "m.tif", write_exchange(tmp_path / "s.h5", spoilt())
+    tifffile.imwrite(mask, BAD, extratags=[(274, "H", 1, orientation, True)])
+    with pytest.raises(NearhitError, match=f"Orientation {orientation}, unlike the projections"):
+        prepared(path, mask=mask, flip=flip)
+    if orientation == 4:
+        assert_mended(path, TRUTH[:, ::-1], mask=mask, flip="up-down")
+
+
 def test_a_mask_in_a_tiff_folder_is_no_projection(tmp_path):
     made = spoilt()
     for frames, name in (made.frames, "p"), (made.flats, "flat"), (made.darks, "dark"):

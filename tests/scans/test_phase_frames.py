@@ -59,7 +59,8 @@ FORMS = {
 
 @pytest.mark.parametrize("form", FORMS)
 def test_air_gives_the_true_line_integrals_in_any_form(tmp_path, form):
-    views, corrections = prepared(tmp_path, FORMS[form](lags(FITS)))
+    told = {"phase_sign": "positive"} if form in ("clean", "planes") else {}
+    views, corrections = prepared(tmp_path, FORMS[form](lags(FITS)), **told)
     assert np.abs(views - lags(FITS)).max() < 0.01 and not corrections.is_relative
 
 
@@ -119,7 +120,7 @@ def test_a_pillar_of_many_turns_is_levelled_on_its_sides(tmp_path):
 
 
 def test_phase_that_was_unwrapped_keeps_its_steep_edges(tmp_path):
-    views, _ = prepared(tmp_path, with_planes(20 * lags(FITS)))
+    views, _ = prepared(tmp_path, with_planes(-20 * lags(FITS)))
     assert np.abs(views - 20 * lags(FITS)).max() < 0.2
 
 
@@ -190,7 +191,6 @@ def test_a_view_that_ptychography_left_flat_is_refused(tmp_path):
         prepared(tmp_path, frames)
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="it unwraps like any other")
 def test_a_view_of_smooth_nonsense_is_named(tmp_path):
     frames = waves(lags(FITS))
     rows, columns = np.indices(frames.shape[1:])

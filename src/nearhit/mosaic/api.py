@@ -137,7 +137,7 @@ class Mosaic:
                 )
             except NearhitError as error:
                 raise NearhitError(f"{error}. {self._kept}") from None
-            placed = time.perf_counter()
+            tiles, placed = placement.tiles, time.perf_counter()
             shift, shape = blending.on_grid(tiles, placement.corners)
             corners = (placement.corners + shift).round(2) + 0.0
             spec = self._spec_for(tiles, corners, shape)
@@ -198,7 +198,8 @@ class Mosaic:
     def _spec_for(self, tiles: list[Tile], corners: np.ndarray, shape: np.ndarray) -> VolumeSpec:
         first, options = tiles[0].volume.parameters, self._options
         places = dict(sorted(zip((tile.name for tile in tiles), corners.tolist(), strict=True)))
-        made_of = sorted(tile.volume.run or "" for tile in tiles), places
+        runs = (f"{tile.volume.run or ''}{' levelled' * any(tile.plane)}" for tile in tiles)
+        made_of = sorted(runs), places
         parameters = {name: first[name] for name in _SHARED_PARAMETERS if name in first}
         parameters |= {name: "auto" for name in _CHOSEN if "auto" in str(getattr(options, name))}
         parameters |= placing.are_relative(tiles)
@@ -226,18 +227,7 @@ class Mosaic:
         for (a, b), (offset, correlation, agrees, *_) in placement.matches.items():
             misfit = float(np.linalg.norm(corners[b] - corners[a] - offset)) if agrees else None
             overlaps.append(Overlap((tiles[a].name, tiles[b].name), correlation, misfit))
-        unused = ", ".join(" with ".join(each.tiles) for each in overlaps if each.misfit is None)
-        notices = [f"these overlaps are plain or don't agree, and placed no tile: {unused}"] * bool(
-            unused
-        )
-        if placing.are_relative(tiles):
-            notices.append(
-                "the densities are relative. Each such tile has a level of its own, so contrasts "
-                "hold only within a tile"
-            )
-        if steps := placing.uneven(tiles, placement.matches, placing.NOTED_STEP):
-            notices.append(steps)
         return MosaicReport(
             spec.parameters["job"], spec.path, spec.shape, placement.axes, placed, overlaps,
-            notices, self._seconds,
+            placement.notices(), self._seconds,
         )  # fmt: skip

@@ -20,6 +20,9 @@ _FAINT, _STANDS_OUT = 0.1, 6.0
 """Noisy ones need this correlation, and so many times the spread of that at other shifts."""
 _AS_GOOD = 0.97
 """Of the best peak. Among a regular structure's peaks that are as good, the motors decide."""
+_RIDGE = 0.5
+"""Of the peak. If the scores stay above this along a line, the peak may be noise on a ridge."""
+_RIDGE_WIDTH = 2.0  # pixels from the motors' place, over which a ridge's scores are faded out
 
 
 class Match(NamedTuple):
@@ -27,9 +30,18 @@ class Match(NamedTuple):
     """Of the second tile's first voxel from the first tile's, along z, y and x."""
     correlation: float
     agrees: bool
+    unmeasured: np.ndarray = np.zeros((0, 3))
+    """The directions, as unit rows, in which the overlap looks the same at any offset."""
     step: float = 0.0
     """Between their mean densities in the overlap."""
     density: float = 0.0
+
+
+class _Part(NamedTuple):
+    values: np.ndarray
+    """The fine structure in a box of a tile."""
+    mask: np.ndarray
+    """`[y, x]`: where the tile has measured it."""
 
 
 def reach(width: float) -> int:
@@ -43,51 +55,107 @@ def least_overlap(width: float) -> float:
 
 def match(one: Tile, other: Tile, expected: np.ndarray) -> Match:
     """The offset near the `expected` one at which their fine structure correlates best."""
-    side = reach(2 * one.radius)
+    side = reach(2 * one.radius) + 1  # a peak needs a score beyond it
     expected, reaches = np.rint(expected).astype(int), np.array([one.shape[0] // 8 + 2, side, side])
     start, size = _window(one, other, expected, side)
-    start[0], size[0] = _richest_slices(one, start, size)
-    reaches[0], up = min(reaches[0], _MOST_SLICES // 2), np.array([1, 0, 0])
-    first, first_mask = _structure(one, start, size)
-    margin = reaches * up
-    second, second_mask = _structure(other, start - expected - margin, size + 2 * margin)
-    energies = np.square(first).sum(0), np.square(second[margin[0] : -margin[0]]).sum(0)
+    reaches[0] = min(reaches[0], _MOST_SLICES // 2 + 1)
+    margin = reaches * [1, 0, 0]
+    parts = (
+        _structure(one, start, size),
+        _structure(other, start - expected - margin, size + 2 * margin),
+    )
+    scores, unmeasured = _scores(*parts, reaches), []
+    if not scores.max() > 0:
+        return Match(expected.astype(float), 0.0, False)
+    shifts, guide = np.moveaxis(np.indices(scores.shape), 0, -1) - reaches, scores.copy()
+    best_shift = _peak(scores)
+    for direction in _main_directions(parts[0]) if _stands_out(scores, best_shift) else ():
+        if _falls(scores, best_shift, direction):
+            continue
+        # Lines hide whatever else the overlap shows, but have no slope along themselves.
+        slopes = _scores(_slope(parts[0], direction), _slope(parts[1], direction), reaches)
+        top = _peak(slopes * (scores > _RIDGE * scores.max()))
+        if _stands_out(slopes, top) and _falls(slopes, top, direction):
+            guide += slopes
+        else:
+            unmeasured.append(direction)
+    for direction in unmeasured:
+        guide *= np.exp(-np.square(shifts @ direction / _RIDGE_WIDTH) / 2)
+    peak = _peak(guide)
+    around, best = guide[box_of((peak - 1).clip(0), np.full(3, 3))], min(float(scores[*peak]), 1.0)
+    if peak.min() == 0 or around.shape != (3, 3, 3) or not around.all():  # it may lie beyond
+        return Match(expected.astype(float), best, False)
+    offset, agrees = expected + peak - reaches, _stands_out(scores, peak) and len(unmeasured) < 3
+    _, first, second = shared_voxels(one, other, offset, (start, size))
+    step, density = (
+        each.sum() / max(each.size, 1) for each in (first - second, abs(first + second) / 2)
+    )
+    directions = np.reshape(unmeasured, (-1, 3))
+    return Match(offset + _summit(around), best, agrees, directions, float(step), float(density))
+
+
+def _scores(first: _Part, second: _Part, reaches: np.ndarray) -> np.ndarray:
+    """Their correlation at each shift, or 0 where they overlap too little to tell."""
+    margin = reaches * [1, 0, 0]
+    one, other = first.values * first.mask, second.values * second.mask
+    energies = np.square(one).sum(0), np.square(other[margin[0] : -margin[0]]).sum(0)
 
     def sideways(a: np.ndarray, b: np.ndarray) -> np.ndarray:
         return _correlated(a.astype(float), b.astype(float), reaches[1:])
 
-    area = sideways(first_mask, second_mask)
-    norms = sideways(energies[0], second_mask) * sideways(first_mask, energies[1])
-    is_judged = (area >= area[side, side] / 3) & (norms > 1e-9 * norms.max()) & (norms > 0)
-    products = _correlated(first, second, reaches, margin)
-    scores = products * is_judged / np.sqrt(np.where(is_judged, norms, 1))
-    if not scores.max() > 0:
-        return Match(expected.astype(float), 0.0, False)
+    area = sideways(first.mask, second.mask)
+    norms = sideways(energies[0], second.mask) * sideways(first.mask, energies[1])
+    is_judged = (area >= area[*reaches[1:]] / 3) & (norms > 1e-9 * norms.max()) & (norms > 0)
+    products = _correlated(one, other, reaches, margin)
+    return np.asarray(products * is_judged / np.sqrt(np.where(is_judged, norms, 1)))
+
+
+def _peak(scores: np.ndarray) -> np.ndarray:
+    """The index of the best, or of one as good that is nearer to the middle."""
     is_peak = (scores == ndimage.maximum_filter(scores, 3)) & (scores >= _AS_GOOD * scores.max())
-    peaks = np.argwhere(is_peak)
-    peak = peaks[np.square(peaks - reaches).sum(1).argmin()]
-    around = scores[box_of((peak - 1).clip(0), np.full(3, 3))]
-    best = min(float(scores[*peak]), 1.0)
-    if peak.min() == 0 or around.shape != (3, 3, 3) or not around.all():  # it may lie beyond
-        return Match(expected.astype(float), best, False)
-    spread = 1.48 * np.median(np.abs(scores[peak[0]][is_judged]))
-    agrees = best >= min(_ALIKE, max(_FAINT, _STANDS_OUT * spread))
-    offset = expected + peak - reaches
-    return Match(
-        offset + _summit(around), best, bool(agrees), *_densities(one, other, offset, start, size)
+    peaks = np.argwhere(is_peak | (scores == scores.max()))
+    return np.asarray(peaks[np.square(peaks - np.array(scores.shape) // 2).sum(1).argmin()])
+
+
+def _stands_out(scores: np.ndarray, peak: np.ndarray) -> bool:
+    others = np.abs(scores[peak[0]][scores[peak[0]] != 0])
+    spread = 1.48 * np.median(others) if len(others) else np.inf
+    return bool(scores[*peak] >= min(_ALIKE, max(_FAINT, _STANDS_OUT * spread)))
+
+
+def _falls(scores: np.ndarray, peak: np.ndarray, direction: np.ndarray) -> bool:
+    """Whether the scores fall off from this peak along a line, within the search."""
+    steps = np.arange(-max(scores.shape), max(scores.shape) + 1)
+    places = peak[:, None] + direction[:, None] * steps
+    line = ndimage.map_coordinates(np.where(scores, scores, np.nan), places, order=1, cval=np.nan)
+    return bool((line < _RIDGE * scores[*peak]).any())
+
+
+def _main_directions(part: _Part) -> np.ndarray:
+    """Three unit rows at right angles. Any lines in the part lie along the first."""
+    slopes = np.array([_slope(part, axis).values[:, part.mask].ravel() for axis in np.eye(3)])
+    return np.linalg.eigh((slopes @ slopes.T).astype(float))[1].T
+
+
+def _slope(part: _Part, direction: np.ndarray) -> _Part:
+    slopes = (
+        np.float32(share) * ndimage.gaussian_filter(part.values, 1, order, mode="nearest")
+        for share, order in zip(direction, np.eye(3, dtype=int), strict=True)
+        if share
     )
+    return part._replace(values=sum(slopes, np.zeros_like(part.values)))
 
 
-def _densities(
-    one: Tile, other: Tile, offset: np.ndarray, start: np.ndarray, size: np.ndarray
-) -> tuple[float, float]:
-    """Their mean difference and their mean size, in the part of a box that both have measured."""
+def shared_voxels(
+    one: Tile, other: Tile, offset: np.ndarray, window: tuple[np.ndarray, np.ndarray] | None = None
+) -> tuple[np.ndarray, np.ndarray, np.ndarray]:
+    """Where both have measured: the first tile's y and x, and each one's `[z, place]`."""
+    start, size = window or _window(one, other, offset, 0)
     parts = (one, box_of(start, size)), (other, box_of(start - offset, size))
     shared = np.all([tile.inside(np.r_[box[1]], np.r_[box[2]]) > _RIM for tile, box in parts], 0)
     slices = np.isin(np.r_[parts[1][1][0]], range(other.shape[0]))
     first, second = (tile.read(box)[slices][:, shared] for tile, box in parts)
-    count = max(first.size, 1)
-    return float((first - second).sum() / count), float(np.abs(first + second).sum() / count / 2)
+    return np.argwhere(shared).T + start[1:, None], first, second
 
 
 def _window(
@@ -98,7 +166,9 @@ def _window(
     low = np.maximum(*(centre - radius for centre, radius in zip(centres, radii, strict=True)))
     high = np.minimum(*(centre + radius for centre, radius in zip(centres, radii, strict=True)))
     size = np.minimum(high - low + 2 * margin, _MOST_WIDTH).astype(int)
-    return ((low + high - size) / 2).astype(int), size
+    start = ((low + high - size) / 2).astype(int)
+    start[0], size[0] = _richest_slices(one, start, size)
+    return start, size
 
 
 def _richest_slices(tile: Tile, start: np.ndarray, size: np.ndarray) -> tuple[int, int]:
@@ -117,11 +187,11 @@ def _filtered(values: np.ndarray) -> np.ndarray:
     return np.asarray(fine - ndimage.uniform_filter(fine, 2 * _BROAD + 1, axes=(1, 2)))
 
 
-def _structure(tile: Tile, start: np.ndarray, size: np.ndarray) -> tuple[np.ndarray, np.ndarray]:
-    """A box's fine structure where the tile has measured it, and that mask."""
+def _structure(tile: Tile, start: np.ndarray, size: np.ndarray) -> _Part:
     box = box_of(start, size)
-    mask = tile.inside(np.r_[box[1]], np.r_[box[2]]) > _RIM
-    return _filtered(tile.read(box, edge=True)) * mask, mask
+    return _Part(
+        _filtered(tile.read(box, edge=True)), tile.inside(np.r_[box[1]], np.r_[box[2]]) > _RIM
+    )
 
 
 def _correlated(

@@ -1,16 +1,19 @@
 """Finding each tile's place, from the motors and from what the overlaps show."""
 
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterable, Sequence
 from concurrent.futures import Executor
 from itertools import combinations, permutations
 from typing import NamedTuple
 
 import numpy as np
+from scipy import sparse
 from scipy.sparse.csgraph import connected_components
+from scipy.sparse.linalg import spsolve
 
 from nearhit.errors import NearhitError
+from nearhit.mosaic.levels import levelled
 from nearhit.mosaic.matching import Match, least_overlap, match, reach
-from nearhit.mosaic.tiles import Tile
+from nearhit.mosaic.tiles import RELATIVE, Tile
 from nearhit.parallel import parallel_map
 
 Pair = tuple[int, int]
@@ -24,10 +27,11 @@ MOTOR_AXES = {
 """For each way in which two motors can lie, where each moves the view, in z, y and x."""
 _PAIRS_FOR_AXES = 6
 NOTED_STEP, _REFUSED_STEP = 0.03, 0.1
-_RELATIVE = ("relative_densities", "mean_density_estimated")
 _CLEARLY_WORSE, _CLEARLY_FURTHER = 0.75, 2.0
 _LEAST_MISFIT, _MISFIT_BY_WIDTH = 1.0, 1 / 512
 """A pair that is further than both from the other pairs' verdict, in pixels, contradicts them."""
+_MOTORS_WEIGHT = 0.002
+"""In a direction that an overlap doesn't measure, beside 1 in those that it does."""
 
 
 class Placement(NamedTuple):
@@ -38,14 +42,42 @@ class Placement(NamedTuple):
     """Where it is."""
     matches: dict[Pair, Match]
     """Those that were set aside have `agrees` False."""
+    tiles: list[Tile]
+    """Those of relative density are levelled on their neighbours."""
+
+    def notices(self) -> list[str]:
+        def named(pairs: Iterable[Pair]) -> str:
+            return ", ".join(f"{self.tiles[a].name} with {self.tiles[b].name}" for a, b in pairs)
+
+        found = self.matches.items()
+        unused = named(pair for pair, each in found if not each.agrees)
+        lines = named(pair for pair, each in found if each.agrees and len(each.unmeasured))
+        notices = [
+            unused and f"these overlaps are plain or don't agree, and placed no tile: {unused}",
+            lines
+            and "these overlaps show only parallel lines, and so left any error of the motors "
+            f"along those: {lines}",
+            "the densities are relative. Each such tile was levelled on its neighbours, so "
+            "contrasts over many tiles are less sure" * bool(are_relative(self.tiles)),
+            uneven(self.tiles, self.matches, NOTED_STEP),
+        ]
+        return [*filter(None, notices)]
 
 
 def overlapping(names: Sequence[str], motors: np.ndarray, widths: np.ndarray) -> list[Pair]:
     """The pairs that can be matched. Raises unless they join all the tiles."""
+    distances = {
+        (a, b): np.hypot(*motors[a] - motors[b]) for a, b in combinations(range(len(names)), 2)
+    }
+    if not _apart(names, [pair for pair, distance in distances.items() if distance <= reach(0)]):
+        raise NearhitError(
+            f"the motors moved by {reach(0)} pixels or less from each tile to the next. Check that "
+            "the positions are the motors' and not the tiles' numbers, and their --position-unit"
+        )
     pairs = [
         (a, b)
-        for a, b in combinations(range(len(names)), 2)
-        if np.hypot(*motors[a] - motors[b]) <= widths[[a, b]].mean() - least_overlap(widths[a])
+        for (a, b), distance in distances.items()
+        if distance <= (widths[a] + widths[b]) / 2 - least_overlap(widths[a])
     ]
     if apart := _apart(names, pairs):
         raise NearhitError(
@@ -87,19 +119,24 @@ def place(
         )
     if not trust_motors and (steps := uneven(tiles, matches, _REFUSED_STEP)):
         raise NearhitError(f"{steps}, or pass --trust-motors to join them as they are")
-    return Placement(axes, by_motors, corners, matches)
+    return Placement(axes, by_motors, corners, matches, levelled(tiles, corners, pairs))
 
 
 def are_relative(tiles: Sequence[Tile]) -> dict[str, bool]:
     """The labels by which any tile says that its level is not measured."""
-    return {name: True for name in _RELATIVE for tile in tiles if name in tile.volume.parameters}
+    return {name: True for name in RELATIVE for tile in tiles if name in tile.volume.parameters}
 
 
 def uneven(tiles: Sequence[Tile], matches: dict[Pair, Match], share: float) -> str:
-    """Words on the pairs whose densities differ by over this share of the densest overlap's."""
-    most = share * max(found.density for found in matches.values())
-    pairs = [pair for pair, found in matches.items() if found.agrees and abs(found.step) > most]
-    if not pairs or are_relative(tiles):
+    """Words on the pairs whose densities differ by over this share of their overlap's own."""
+    pairs = [
+        (a, b)
+        for (a, b), found in matches.items()
+        if found.agrees
+        and abs(found.step) > share * found.density
+        and not (tiles[a].is_relative or tiles[b].is_relative)
+    ]
+    if not pairs:
         return ""
     names = ", ".join(f"{tiles[a].name} with {tiles[b].name}" for a, b in pairs)
     return (
@@ -158,14 +195,27 @@ def _is_clearly_better(best: float, rival: float) -> bool:
 def _fitted(
     names: Sequence[str], by_motors: np.ndarray, matches: dict[Pair, Match], most_misfit: float
 ) -> np.ndarray:
-    """The least corrections that fit the pairs best. A pair that others outvote is set aside."""
+    """The least corrections that fit the pairs best. A pair that others outvote is set aside.
+
+    What a pair's offset leaves unmeasured is filled in from the result.
+    """
     while pairs := [pair for pair, found in matches.items() if found.agrees]:
-        first, second = np.eye(len(names))[np.transpose(pairs)]
-        differences = second - first
-        wanted = [matches[pair].offset for pair in pairs] - differences @ by_motors
-        corrections = np.linalg.lstsq(differences, wanted)[0]
-        misfits = np.linalg.norm(differences @ corrections - wanted, axis=1)
+        first, second = np.transpose(pairs)
+        each_tile = sparse.identity(len(names), format="csr")
+        differences = sparse.kron(each_tile[second] - each_tile[first], sparse.identity(3), "csr")
+        free = np.array([matches[p].unmeasured.T @ matches[p].unmeasured for p in pairs])
+        measured = np.eye(3) - free
+        wanted = [matches[pair].offset for pair in pairs] - (by_motors[second] - by_motors[first])
+        normal = differences.T @ sparse.block_diag(measured + _MOTORS_WEIGHT * free) @ differences
+        corrections = spsolve(
+            (normal + 1e-9 * sparse.identity(by_motors.size)).tocsc(),
+            differences.T @ np.einsum("pij,pj->pi", measured, wanted).ravel(),
+        ).reshape(-1, 3)
+        left = corrections[second] - corrections[first] - wanted
+        misfits = np.linalg.norm(np.einsum("pij,pj->pi", measured, left), axis=1)
         if misfits.max() <= most_misfit:
+            for pair, rest in zip(pairs, np.einsum("pij,pj->pi", free, left), strict=True):
+                matches[pair] = matches[pair]._replace(offset=matches[pair].offset + rest)
             return np.asarray(by_motors + corrections)
         # Pairs in one chain of a loop share their misfit, so nothing tells which is wrong.
         worst = [pairs[n] for n in np.flatnonzero(misfits > 0.95 * misfits.max())]

@@ -21,7 +21,7 @@ def told_mask(source: ScanSource, layout: Layout) -> Mask | None:
     if source.mask and source.mask != NO_MASK:
         from nearhit.scans.read import masks
 
-        mask = masks.from_file(Path(source.mask), shape)
+        mask = masks.from_file(Path(source.mask), shape, layout.flips)
     marks, origins = (mask.marks, [mask.origin]) if mask else (np.zeros(shape, bool), [])
     if blocks := parse_blocks(source.dead_blocks):
         origins.append("--dead-blocks")

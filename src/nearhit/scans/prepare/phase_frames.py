@@ -24,6 +24,10 @@ UNWRAPPING_BYTES = 160 * _AT_ONCE
 """What a process may need to unwrap frames, for each pixel of one."""
 
 
+class CannotUnwrap(NearhitError):
+    """Long cuts remain in a view's phase."""
+
+
 def unwrapped(raw: np.ndarray, dead: np.ndarray | None, name: str = "") -> np.ndarray:
     """One frame's phase as float32, with NaN where it is `dead` or holds nothing.
 
@@ -41,12 +45,12 @@ def unwrapped(raw: np.ndarray, dead: np.ndarray | None, name: str = "") -> np.nd
     filled = phase if is_whole else _with_nearest(phase, missing)
     turns = _turns_along_rows(filled)
     if _cuts(filled + turns):
-        turns = _turns_of_a_binned_copy(filled) if min(phase.shape) >= _LEAST_BINNED else turns
+        turns = turns_of_a_binned_copy(filled) if min(phase.shape) >= _LEAST_BINNED else turns
         if _cuts(filled + turns) > _CUTS_A_RESIDUE * _residues(filled):
             with _by_reliability:
                 turns = _turns_by_reliability(filled)
         if name and _cuts(phase + turns) > _HARMLESS_CUTS * min(phase.shape):
-            raise NearhitError(
+            raise CannotUnwrap(
                 f"the phase of {name} can't be unwrapped: it is too noisy in places, or changes by "
                 "over half a turn a pixel. Pass a --mask of such places, leave the projection out "
                 "with --skip-proj, or accept it with --no-checks"
@@ -82,7 +86,7 @@ def _turns_along_rows(phase: np.ndarray) -> np.ndarray:
     return along * np.float32(_TURN)
 
 
-def _turns_of_a_binned_copy(phase: np.ndarray) -> np.ndarray:
+def turns_of_a_binned_copy(phase: np.ndarray) -> np.ndarray:
     """Averaging the waves takes out lone noisy pixels, which is all that most frames need."""
     whole = np.pad(phase, [(0, -size % _BIN) for size in phase.shape], "edge")
     sine, cosine = binned(np.nan_to_num([np.sin(whole), np.cos(whole)]), _BIN)

@@ -39,8 +39,11 @@ def declared(file: h5py.File, detectors: list[str], shape: Shape, turned: bool) 
     return None
 
 
-def from_file(path: Path, shape: Shape) -> Mask:
-    """A TIFF, NumPy or HDF5 file of one frame, in which bad pixels are not 0."""
+def from_file(path: Path, shape: Shape, flips: tuple[bool, bool]) -> Mask:
+    """A TIFF, NumPy or HDF5 file of one frame, in which bad pixels are not 0.
+
+    It is used as it is stored, so it must not declare other `flips` than the frames have.
+    """
     suffix = path.suffix.lower()
     is_image = suffix in (".tif", ".tiff", ".npy")
     if not (path.is_file() and (is_image or h5py.is_hdf5(path))):
@@ -55,9 +58,17 @@ def from_file(path: Path, shape: Shape) -> Mask:
         else:
             import tifffile
 
+            from nearhit.scans.read.tiff_stack import FLIPS
+
             with tifffile.TiffFile(path) as tiff:
                 _check(str(path), tiff.series[0].shape, tiff.series[0].dtype, shape)
                 values = tiff.series[0].asarray()
+                orientation = int(tiff.series[0].keyframe.tags.valueof("Orientation", 1)) or 1
+            if orientation != 1 and FLIPS.get(orientation) != flips:
+                raise NearhitError(
+                    f"the mask {path} has the Orientation {orientation}, unlike the projections; "
+                    "save it as they are stored, with their Orientation or none"
+                )
     except NearhitError:
         raise
     except Exception as error:  # decoders raise errors of many kinds

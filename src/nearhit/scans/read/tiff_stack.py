@@ -21,7 +21,7 @@ from nearhit.scans.read.layout import FrameNumbers
 
 # Each file is read by itself: with these, tifffile would open all that its metadata names.
 _ALONE = {"is_ome": False, "is_mmstack": False, "is_ndtiff": False}
-_FLIPS = {1: (False, False), 2: (False, True), 3: (True, True), 4: (True, False)}
+FLIPS = {1: (False, False), 2: (False, True), 3: (True, True), 4: (True, False)}
 _UNIQUE_ID = 65001  # the tag in which areaDetector numbers its frames
 FLIP_REMEDY = "pass --flip none, left-right, up-down or both"
 
@@ -50,12 +50,12 @@ class TiffStack(Stack):
         first = inspect(files[0], in_series=len(files) > 1)
         self._held = {files[0]: first}
         self._orientation = first.orientation if oriented else None
-        if oriented and first.orientation not in _FLIPS:
+        if oriented and first.orientation not in FLIPS:
             raise NearhitError(
                 f"{files[0]} has the Orientation {first.orientation}, which is no flip of rows or "
                 f"columns; save the frames upright, or {FLIP_REMEDY}"
             )
-        self.flips = _FLIPS[self._orientation or 1]
+        self.flips = FLIPS[self._orientation or 1]
         if first.count > 1:
             self._held |= {file: inspect(file) for file in files[1:]}
         counts = [self._held.get(file, first).count for file in files]
