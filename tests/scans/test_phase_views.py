@@ -79,12 +79,23 @@ def test_air_may_have_smooth_noise(tmp_path, shape):
     assert not prepared(tmp_path, waves(lines))[1].is_relative
 
 
+def test_air_with_a_drifting_pattern_can_be_named(tmp_path):
+    noise = ndimage.gaussian_filter(np.random.default_rng(0).normal(size=(120, 64, 96)), 4)
+    lines = views_of(balls(28, -6, 6, 200, 0.1), noise=0.02) + 0.005 * noise / noise.std()
+    assert not prepared(tmp_path, waves(lines), air="0:8")[1].is_relative
+
+
 def test_pores_in_an_even_medium_are_never_grains(tmp_path):
     lines = views_of(MEDIUM, balls(25, -6, 6, 60, -0.04))
     views, corrections = prepared(tmp_path, waves(lines))
     assert corrections.is_relative and np.corrcoef(views.ravel(), lines.ravel())[0, 1] > 0.95
     with pytest.raises(OpenQuestions, match="pores in a medium"):
         prepared(tmp_path, wrapped(lines))
+
+
+def test_absorption_alone_never_turns_a_usual_sample_in_air_into_pores(tmp_path):
+    with pytest.raises(OpenQuestions, match="although it absorbs less"):
+        prepared(tmp_path, 1 / waves(lags(FITS)).conj())
 
 
 def test_grains_and_pores_in_an_even_medium_are_relative(tmp_path):

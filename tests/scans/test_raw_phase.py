@@ -38,9 +38,9 @@ def written(folder, frames, degrees=DEGREES):
     return write_exchange(folder / "scan.h5", made, without=("data_white", "data_dark"))
 
 
-def check(path):
+def check(path, tilt=25):
     with open_scan(ScanSource(str(path), normalised="attenuation")) as scan:
-        raw_phase.check_raw_phase(scan)
+        raw_phase.check_raw_phase(scan, tilt=tilt)
 
 
 SPOILT = {
@@ -126,10 +126,20 @@ def test_line_integrals_are_not_taken_for_raw_phase(tmp_path, kind, side):
     check(written(tmp_path, SOUND[kind](plate(side))[order], DEGREES[order]))
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="no air shows it")
-def test_a_fixed_ramp_in_a_wide_samples_phase_stops_the_run(tmp_path):
+@pytest.mark.parametrize("slope", [DOWN, ACROSS], ids=["down", "across"])
+def test_a_fixed_ramp_in_a_wide_samples_phase_stops_the_run(tmp_path, slope):
     with pytest.raises(nearhit.NearhitError, match="ramp"):
-        check(written(tmp_path, plate(192) + 0.3 * DOWN))
+        check(written(tmp_path, plate(192) + 0.3 * slope))
+
+
+def test_an_untilted_sample_may_thicken_along_the_axis(tmp_path):
+    check(written(tmp_path, plate(192) + 0.3 * DOWN), tilt=0)
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="a wedge casts much the same")
+def test_a_drifting_ramp_in_a_wide_samples_phase_stops_the_run(tmp_path):
+    with pytest.raises(nearhit.NearhitError, match="ramp"):
+        check(written(tmp_path, plate(192) + 0.3 * TIMES * DOWN))
 
 
 def test_phase_that_is_wrapped_in_cycles_stops_the_run(tmp_path):

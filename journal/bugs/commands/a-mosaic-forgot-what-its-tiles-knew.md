@@ -17,4 +17,4 @@ Tiles from another simulator showed four faults. Each came from joining tiles by
 
 Two more were found later. Headings in a comment, as `numpy.savetxt` writes them, were passed over, so their order and units were lost. A leading comment now counts as headings if it names x and y and has as many cells as the table. And the errors of the tiles' batch named `--out-dir`, which a mosaic does not take. They now name the folder.
 
-Relative tiles are still not levelled on one another. That needs a plane for each tile, fitted to the overlaps.
+Since 0.7.0, relative tiles are [levelled on one another](../../decisions/instruments/what-an-overlap-measures.md).

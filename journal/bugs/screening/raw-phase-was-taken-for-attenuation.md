@@ -38,7 +38,7 @@ The offsets do the harm to the density: they pass for a changing beam, whose lev
 
 Such frames are now [unwrapped and levelled](../../decisions/instruments/levelling-phase.md) under `--normalised phase`, which the stop names.
 
-**Still open.** Without air, a ramp that is fixed or drifts slowly passes. A scan of over 256 MiB is searched in 48 views only.
+**Still open.** Without air, a ramp that drifts slowly passes, and so do [some fixed ones](../../decisions/instruments/evidence-for-air-and-sound-views.md). A scan of over 256 MiB is searched in 48 views only.
 
 **Tests.** `tests/scans/test_raw_phase.py`.
 

@@ -47,7 +47,7 @@ def corrected(
     if checks:
         check_declared_turns(scan)
         check_parallel_beam(scan)
-        check_raw_phase(scan, fingerprint)
+        check_raw_phase(scan, fingerprint, tilt)
     if scan.source.holds_phase:
         dropped_frames.check(scan)
         scan = with_levelling(scan, checks)

@@ -27,7 +27,7 @@ def with_levelling(scan: Scan, checks: bool) -> Scan:
     if np.isnan(views := levelled(sample.phases[:, 1])).all():
         raise NearhitError(f"the frames of {scan.source.path} hold no phase that is not masked")
     sign = _SIGNS[scan.source.phase_sign] or _sign_of_absorption(scan, sample, views)
-    why = "no air shows at both sides"
+    why = "no air shows at both sides (--air names any)"
     if (air := find_air(scan, sample, checks)) is not None:
         against_air = levelled(sample.phases[:, 1], air)
         sign = _sign_beside_air(scan, against_air, sign, checks)
@@ -35,7 +35,9 @@ def with_levelling(scan: Scan, checks: bool) -> Scan:
         if lowest < -_HOLLOW_OVER_FLAT and scan.source.air is None:
             air, why = None, "parts of it are lighter than the medium at its sides"
     elif checks and not sign:
-        advice = "--air names air at one side, and --mask none takes parts without noise as air"
+        advice = (
+            "--air names any air that was missed, and --mask none takes parts without noise as air"
+        )
         _ask_for_the_sign(
             scan, "has no air beside it, and so doesn't tell grains from pores", advice
         )
@@ -79,6 +81,8 @@ def _sign_beside_air(scan: Scan, views: np.ndarray, known: int, checks: bool) ->
     elif checks and not known and seen > 0 and not is_named:
         advice = "If it is negative, the sample has pores in a medium, and relative densities"
         _ask_for_the_sign(scan, "is higher than that beside it", advice)
+    elif checks and not told and is_clear and known > 0 > seen and not is_named:
+        _ask_for_the_sign(scan, "is lower than that beside it, although it absorbs less")
     elif checks and told and is_clear and known == -seen:
         ask(
             f"under --phase-sign {told}, the sample of {scan.source.path} is lighter than the air "

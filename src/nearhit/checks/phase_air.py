@@ -1,6 +1,6 @@
 """Finding the air in views of phase. It lies in one plane, and nothing in it turns with the sample.
 
-See journal/decisions/instruments/levelling-phase.md.
+See journal/decisions/instruments/evidence-for-air-and-sound-views.md.
 """
 
 import numpy as np
@@ -37,7 +37,8 @@ def find_air(scan: Scan, sample: Sample, checks: bool) -> np.ndarray | None:
     flat = _flat_cells(sample, known, np.any(seeds, axis=0), is_named)
     air = _like_the_seeds(sample, flat, flat & np.any(seeds, axis=0))
     is_air = all(seed.any() and flat[seed].mean() >= _LEAST_AIR_SHARE for seed in seeds)
-    is_air = is_air and bool(air.any()) and not _turns(levelled(sample.phases, air), flat, seeds)
+    is_air = is_air and bool(air.any())
+    is_air = is_air and (is_named or not _turns(levelled(sample.phases, air), flat, seeds))
     is_air = is_air and all(
         np.ptp(places) + 1 >= _LEAST_AIR_REACH * size
         for places, size in zip(np.nonzero(air), air.shape, strict=True)

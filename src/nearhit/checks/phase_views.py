@@ -1,6 +1,6 @@
 """Looking at every view of phase: which pixels were never measured, and which views are spoilt.
 
-See journal/decisions/instruments/levelling-phase.md.
+See journal/decisions/instruments/evidence-for-air-and-sound-views.md.
 """
 
 import math

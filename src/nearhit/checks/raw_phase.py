@@ -27,6 +27,8 @@ _HARMLESS_SHARE = 0.02  # of the sample's root mean square
 _BEAM_WOBBLE = 0.02  # the attenuation that a moving X-ray beam may feign at a frame's edge
 _BEAM_DRIFT = 0.05  # the same over a whole scan
 _BEAM_FLICKER = 0.15  # the attenuation that it may feign all over, from one view to the next
+_LEAST_TILT = 5  # degrees, under which a sample may thicken evenly along the axis
+_MOST_LOPSIDEDNESS = 0.15  # the length of the views' mean direction
 _SHARE_OF_VIEWS = 0.25
 _EVEN_AIR = 0.05  # of the sample's root mean square
 _ZERO_MEAN = 1e-4  # of a view's deviation
@@ -42,7 +44,7 @@ class _Measured(NamedTuple):
     """Whether its mean has been subtracted."""
 
 
-def check_raw_phase(scan: Scan, for_a_job: bool = True) -> None:
+def check_raw_phase(scan: Scan, for_a_job: bool = True, tilt: float | None = None) -> None:
     """Stop if frames that are stated to be attenuation are phase that needs more preparation."""
     if scan.source.normalised != "attenuation":
         return
@@ -77,6 +79,9 @@ def check_raw_phase(scan: Scan, for_a_job: bool = True) -> None:
     patches = np.array([[measured[view].patches for view in triple] for triple in triples.tolist()])
     if fault := _offsets_and_ramps(patches, all(each.is_centred for each in measured.values())):
         raise _error(scan, f"phase with {fault}")
+    ramp = _fixed_ramp(patches[:, 1], scan.angles[triples[:, 1]])
+    if abs(tilt or 0) >= _LEAST_TILT and ramp > _BEAM_DRIFT:
+        raise _error(scan, f"phase with a fixed ramp, of about {ramp:.2g} at the frame's edge")
 
 
 def check_unwrapped(scan: Scan, frames: list[np.ndarray]) -> None:
@@ -190,6 +195,15 @@ def _offsets_and_ramps(patches: np.ndarray, are_centred: bool) -> str:
     if (size := np.median([jump.clear_offset for jump in jumps])) > max(harmless, _BEAM_FLICKER):
         return f"an offset that changes from view to view, by about {size:.2g}"
     return "each view's mean taken out, and the sample's density with it" * are_centred
+
+
+def _fixed_ramp(patches: np.ndarray, angles: np.ndarray) -> float:
+    """The even slope that all views of a whole turn share. A tilted wedge's would turn with it."""
+    if abs(np.exp(1j * angles).mean()) > _MOST_LOPSIDEDNESS:
+        return 0.0
+    weights = np.linalg.pinv([np.ones(len(angles)), np.cos(angles), np.sin(angles)])[:, 0]
+    fixed = np.tensordot(weights, patches, 1)
+    return _Plane.fitted(fixed, np.ones(fixed.shape, bool)).clear_ramp
 
 
 @dataclass(frozen=True)

@@ -1,6 +1,6 @@
 """Levelling tiles of relative density on one another: each lacks its own offset and even slope.
 
-See journal/decisions/instruments/mosaics.md.
+See journal/decisions/instruments/what-an-overlap-measures.md.
 """
 
 from collections.abc import Iterable, Sequence

@@ -32,7 +32,7 @@ _HELP: dict[str, dict[str, tuple[str | None, str]]] = {
         "angle_step": ("DEG", "Use even angles: 0, DEG, 2 DEG and so on."),
         "skip_angles": ("N", "Match projections to a longer list of angles, from entry N on."),
         "normalised": (None, "The frames are already flat-corrected, and hold this quantity."),
-        "phase_sign": (None, "The sign of matter's phase, if no air shows it."),
+        "phase_sign": (None, "The sign of matter's phase. Most programs' is negative."),
         "bright_ratio": ("RATIO", "The flats' exposure over the projections', if not the file's."),
         "dark_current": (None, "The darks don't grow with the exposure, so suit any."),
         "beam": (None, "Whether the beam changed, if no monitor or air shows that."),

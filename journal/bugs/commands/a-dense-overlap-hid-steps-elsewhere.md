@@ -1,0 +1,17 @@
+---
+summary: Steps between tiles were measured against the densest overlap, so those of 90% passed.
+release: 0.7.0
+status: fixed
+---
+
+# A dense overlap hid steps elsewhere
+
+**Found by** an independent test, which a model ran. With solder under one overlap, tiles elsewhere were joined although they differed by 20 to 90%.
+
+**Cause.** The limit was a share of the densest overlap. One relative tile also switched the check off for all.
+
+**Fix.** Each overlap is judged by its own density, unless one of its own two tiles is relative.
+
+**Cost.** None was seen: in 56 overlaps of sound tiles, some nearly empty, the largest step was 3%.
+
+**Test.** `tests/mosaic/test_joining.py`.
