@@ -9,7 +9,7 @@ from nearhit import NearhitError
 from nearhit.lamino.simulation.projector import Kind, project, shapes
 from nearhit.questions import OpenQuestions
 from tests.lamino.samples import balls
-from tests.scans.test_phase_frames import DEGREES, FITS, WIDE, lags, prepared, wrapped
+from tests.scans.phases import DEGREES, FITS, WIDE, lags, prepared, wrapped
 
 BEAD = shapes(Kind.ELLIPSOID, [3, -2, 0], [9, 9, 6], 0.3)
 MEDIUM = shapes(Kind.BOX, [0, 0, 0], [400, 400, 6], 0.04)

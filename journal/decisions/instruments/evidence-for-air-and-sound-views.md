@@ -43,7 +43,7 @@ That alone stopped 14 of 24 sound scans of steep structure, whose differences al
 
 ## Failed views
 
-Comparing each view with the median of eight neighbours stopped 14 sound scans, at the ends, where the neighbours lie to one side.
+Comparing each view with the median of eight neighbours stopped 13 sound scans, at the ends, where the neighbours lie to one side.
 Now the views are cut into runs wherever two neighbours are far less alike than usual, and a short run is spoilt if it resembles no view nearby. The residual after the solve was not used, since it comes too late to ask.
 
 ## A fixed ramp in phase that is given as attenuation

@@ -28,9 +28,9 @@ _COMMITTED_TOGETHER = 16  # bands of rows
 def on_grid(tiles: Sequence[Tile], corners: np.ndarray) -> tuple[np.ndarray, np.ndarray]:
     """The shift that puts these corners on a grid that begins at zero, and that grid's shape.
 
-    The most central tile keeps its own grid.
+    The most central tile, or the last of equals, keeps its own grid.
     """
-    central = corners[np.square(corners - corners.mean(0)).sum(1).argmin()]
+    central = corners[::-1][np.square(corners - corners.mean(0)).sum(1).round(3)[::-1].argmin()]
     shift = -central - np.rint(corners - central).min(0)
     return shift, (np.rint(corners + shift).astype(int) + [tile.shape for tile in tiles]).max(0)
 
