@@ -34,7 +34,7 @@ the `release` that first held the entry and, if something has taken its place, `
 | [State larger than memory](decisions/offloading/README.md) | 11 |
 | [The start and the end of a job](decisions/job/README.md) | 24 |
 | [Reading a scan](decisions/reading/README.md) | 7 |
-| [Real instruments](decisions/instruments/README.md) | 9 |
+| [Real instruments](decisions/instruments/README.md) | 11 |
 | [Checking the geometry](decisions/geometry/README.md) | 13 |
 | [The cache in users' solvers](decisions/own-solver/README.md) | 23 |
 | [The cache across nodes](decisions/cache-sharing/README.md) | 10 |
@@ -50,15 +50,15 @@ the `release` that first held the entry and, if something has taken its place, `
 | [Bugs of reuse in `recon`](bugs/reuse/README.md) | 28 |
 | [Bugs of the cache in users' solvers](bugs/own-solver/README.md) | 92 |
 | [Bugs of the cache across nodes](bugs/cache-sharing/README.md) | 21 |
-| [Bugs of saves and offloaded state](bugs/saves/README.md) | 54 |
-| [Bugs of clusters and their teams](bugs/cluster/README.md) | 57 |
-| [Bugs of commands, batches and outputs](bugs/commands/README.md) | 75 |
-| [Bugs of reading files](bugs/files/README.md) | 33 |
-| [Bugs of screening and correcting frames](bugs/screening/README.md) | 63 |
+| [Bugs of saves and offloaded state](bugs/saves/README.md) | 59 |
+| [Bugs of clusters and their teams](bugs/cluster/README.md) | 62 |
+| [Bugs of commands, batches and outputs](bugs/commands/README.md) | 79 |
+| [Bugs of reading files](bugs/files/README.md) | 34 |
+| [Bugs of screening and correcting frames](bugs/screening/README.md) | 68 |
 | [Bugs of finding and checking the geometry](bugs/geometry/README.md) | 36 |
 | [Bugs of the solver and its memory](bugs/solver/README.md) | 40 |
-| [Bugs of upgrades](bugs/upgrades/README.md) | 20 |
-| [Bugs of the tests](bugs/tests/README.md) | 13 |
+| [Bugs of upgrades](bugs/upgrades/README.md) | 21 |
+| [Bugs of the tests](bugs/tests/README.md) | 14 |
 
 ## Open bugs
 
@@ -74,6 +74,7 @@ the `release` that first held the entry and, if something has taken its place, `
 | [fringed-scans-passed-in-silence](bugs/screening/fringed-scans-passed-in-silence.md) | Most fringed scans got a poor volume without a word; light above the open beam, chosen in neighbouring views, now shows them without knowing the noise |
 | [noisy-air-gives-the-beam-a-wrong-level](bugs/screening/noisy-air-gives-the-beam-a-wrong-level.md) | A changing beam that is followed in very noisy air can be about 0.3% off in its level, which matters beside a faint sample |
 | [paganins-filter-drew-on-cropped-rows](bugs/screening/paganins-filter-drew-on-cropped-rows.md) | A band's phase filter ends its rows where they leave the least halo |
+| [pores-in-a-medium-read-as-grains](bugs/screening/pores-in-a-medium-read-as-grains.md) | An even medium beside a phase object was taken for air. Under the usual sign it no longer is. |
 | [raw-phase-was-taken-for-attenuation](bugs/screening/raw-phase-was-taken-for-attenuation.md) | Phase that was wrapped, or had each view's offset and ramp, was solved as attenuation |
 | [rows-that-go-dark-are-solved-as-sample](bugs/screening/rows-that-go-dark-are-solved-as-sample.md) | Rows, columns or blocks that were dark, bright or frozen in only some frames were solved as part of the sample |
 | [a-placed-thickness-cuts-a-faint-layer](bugs/geometry/a-placed-thickness-cuts-a-faint-layer.md) | Under --thickness, a strong layer at one face pulls the slab, and a faint layer loses slices at the other |
@@ -85,6 +86,5 @@ the `release` that first held the entry and, if something has taken its place, `
 | [a-very-wide-untilted-sample-read-too-dense](bugs/solver/a-very-wide-untilted-sample-read-too-dense.md) | An untilted sample of over three detector widths read up to three times too dense, and no run called its density an estimate |
 | [filtered-noise-passed-for-a-wide-sample](bugs/solver/filtered-noise-passed-for-a-wide-sample.md) | Noisy phase-filtered air passes for a wide sample, but mending that left the densities as they were |
 | [the-floor-empties-a-layer-beside-fringes](bugs/solver/the-floor-empties-a-layer-beside-fringes.md) | With the true slices, the floor at zero empties a plain layer beside strong phase fringes |
-| [an-earlier-releases-wrong-work-was-delivered](bugs/upgrades/an-earlier-releases-wrong-work-was-delivered.md) | An earlier release's job keeps those of its faults that only its frames show |
 | [old-jobs-at-their-least-memory-were-refused](bugs/upgrades/old-jobs-at-their-least-memory-were-refused.md) | An earlier release's job at its least `--memory` did not resume under its own command |
 | [two-seeds-of-the-campaign-failed-once](bugs/tests/two-seeds-of-the-campaign-failed-once.md) | Seeds 129 and 411 of the fault campaign failed once before 0.5.0, left no record, and have not failed again |

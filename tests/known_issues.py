@@ -27,7 +27,8 @@ IN_THE_README = {
         lamino/test_plate_density recon/volumes/test_fringes_or_noise scans/test_fringes
     """,
     "Paganin's filter": "lamino/test_filtered_air recon/volumes/test_options_together",
-    "Phase from ptychography": "scans/test_phase_frames scans/test_raw_phase",
+    "Phase from ptychography": "scans/test_phase_views scans/test_raw_phase",
+    "A mosaic": "mosaic/test_joining",
     "Alignment": "lamino/test_alignment",
     "A job of 0.3.0 or earlier": "recon/upgrade/test_released_0_2_0",
     "Your own FISTA": "cache/test_amplified_errors",

@@ -9,6 +9,7 @@
 | [a-healthy-node-was-dropped](a-healthy-node-was-dropped.md) | Undisturbed jobs dropped a healthy node | 0.3.0 | fixed |
 | [a-job-chose-the-wrong-nodes](a-job-chose-the-wrong-nodes.md) | A team leaves out nodes that would make it offload, and takes the nodes with the fewest jobs | 0.5.0 | fixed |
 | [a-job-failed-in-silence-without-rank-0](a-job-failed-in-silence-without-rank-0.md) | After rank 0's machine was lost, a job that failed or had not begun ended with status 0 and no word | 0.3.0 | fixed |
+| [a-job-lost-its-priority](a-job-lost-its-priority.md) | A job that had been sent back or had failed lost its priority, and an aged job blocked high ones | 0.7.0 | fixed |
 | [a-login-never-rejoined-a-restored-etcd](a-login-never-rejoined-a-restored-etcd.md) | With a login, no node rejoined an etcd that was restored from a backup | 0.3.0 | Replaced: Its login after each timeout, by [a-stall-started-a-storm-of-logins](a-stall-started-a-storm-of-logins.md) |
 | [a-lone-worker-did-not-wait](a-lone-worker-did-not-wait.md) | The first whole fault campaign found a lone worker that went on without a healthy node; a minority now waits for one whose worker answers | 0.4.0 | fixed |
 | [a-lost-registry-skipped-the-floors-check](a-lost-registry-skipped-the-floors-check.md) | After a lost registry the floor's check was skipped, and with etcd down its refusal never came | 0.3.0 | fixed |
@@ -19,6 +20,7 @@
 | [a-numpy-integer-crashed-nodes-without-shared-files](a-numpy-integer-crashed-nodes-without-shared-files.md) | Messages take NumPy's scalars | 0.5.0 | fixed |
 | [a-paused-rank-never-ended](a-paused-rank-never-ended.md) | A rank that was paused while its job finished waited for ever, and so held its allocation | 0.4.0 | fixed |
 | [a-renewed-certificate-ended-every-node](a-renewed-certificate-ended-every-node.md) | Once a renewed client certificate's predecessor had expired, any new connection to etcd ended the node | 0.3.0 | fixed |
+| [a-restore-undid-what-a-user-had-asked](a-restore-undid-what-a-user-had-asked.md) | Restoring the registry under a running job brought back an earlier length, pixel size or run | 0.7.0 | fixed |
 | [a-restored-registry-failed-a-finished-job](a-restored-registry-failed-a-finished-job.md) | A job whose save has gone is done if its volumes bear its run's mark | 0.5.0 | fixed |
 | [a-restored-registry-named-dead-workers](a-restored-registry-named-dead-workers.md) | A registry that was restored under running nodes named dead workers, and the job stood still | 0.3.0 | fixed |
 | [a-restored-run-left-overlapping-parts](a-restored-run-left-overlapping-parts.md) | After a restore, an `--out-on-nodes` job used an epoch's number again, and left overlapping parts | 0.3.0 | fixed |
@@ -39,6 +41,7 @@
 | [an-etcd-learner-ended-the-nodes](an-etcd-learner-ended-the-nodes.md) | A learner of etcd 3.6 answers with status 400, which ended nodes and jobs though other members served | 0.6.0 | fixed |
 | [an-offloading-job-queued-beside-idle-nodes](an-offloading-job-queued-beside-idle-nodes.md) | A job that offloads in any case starts on idle nodes | 0.5.0 | fixed |
 | [an-unreachable-node-gave-a-traceback](an-unreachable-node-gave-a-traceback.md) | `recon --cluster` ended in a traceback if the last node's name or network was out of reach | 0.3.0 | fixed |
+| [another-users-folder-was-adopted](another-users-folder-was-adopted.md) | A cluster ran in a folder, and on a secret, that another user had made | 0.7.0 | fixed |
 | [cluster-down-stopped-nothing-on-a-full-disk](cluster-down-stopped-nothing-on-a-full-disk.md) | On a full disk, `cluster down` stopped nothing | 0.3.0 | fixed |
 | [cluster-up-mixed-releases](cluster-up-mixed-releases.md) | cluster up checks its nodes as node does | 0.5.0 | fixed |
 | [down-on-a-copy-killed-the-original](down-on-a-copy-killed-the-original.md) | `cluster down` on a copy of a cluster's folder killed the original's nodes | 0.3.0 | fixed |
@@ -49,7 +52,9 @@
 | [kernels-moved-to-another-vector-width](kernels-moved-to-another-vector-width.md) | Kernels were sent as they were to nodes whose processors lay them out differently | 0.6.0 | fixed |
 | [membership-flapped-in-an-even-split](membership-flapped-in-an-even-split.md) | In a partition of two nodes against two, the halves kept convicting each other and returning | 0.3.0 | fixed |
 | [messages-were-neither-checked-nor-signed](messages-were-neither-checked-nor-signed.md) | Messages between processes had no checksum and no signature, and ranks listened on every interface | 0.3.0 | Replaced: Signing between machines, by [encrypted-records](../../decisions/cluster/encrypted-records.md) |
+| [nodes-kept-a-token-that-etcd-refused](nodes-kept-a-token-that-etcd-refused.md) | Nodes never worked again once etcd's login was switched off | 0.7.0 | fixed |
 | [nodes-that-returned-one-by-one-failed-the-job](nodes-that-returned-one-by-one-failed-the-job.md) | After `cluster down`, nodes that came back more than 30 s apart failed the unfinished jobs | 0.3.0 | fixed |
+| [one-users-umask-stopped-a-shared-cluster](one-users-umask-stopped-a-shared-cluster.md) | On a cluster that several accounts share, one user's umask stopped all jobs, and a closed folder failed one | 0.7.0 | fixed |
 | [one-wrong-secret-ruined-a-new-cluster](one-wrong-secret-ruined-a-new-cluster.md) | One wrong secret among nodes that started together ruined a new etcd cluster for good | 0.3.0 | fixed |
 | [repeated-damage-stopped-a-job](repeated-damage-stopped-a-job.md) | Repeated damage to offloaded state stopped some jobs and not others, and named no node | 0.4.0 | fixed |
 | [the-command-listened-on-loopback](the-command-listened-on-loopback.md) | The command faces a node on another machine, or goes by its own node's name | 0.5.0 | fixed |

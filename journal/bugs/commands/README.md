@@ -6,6 +6,7 @@
 | [a-batch-skipped-a-volume-that-was-not-the-requests](a-batch-skipped-a-volume-that-was-not-the-requests.md) | One function compares a volume with a request, labels and a large scan's content included | 0.5.0 | fixed |
 | [a-cancel-missed-a-job-that-changed-its-run](a-cancel-missed-a-job-that-changed-its-run.md) | A user's cancel ends whichever run the job has at the moment of the swap | 0.5.0 | fixed |
 | [a-copied-project-started-afresh](a-copied-project-started-afresh.md) | A job resumes in a copy of its whole project, and moved drafts and parts are found | 0.5.0 | fixed |
+| [a-dense-overlap-hid-steps-elsewhere](a-dense-overlap-hid-steps-elsewhere.md) | Steps between tiles were measured against the densest overlap, so those of 90% passed. | 0.7.0 | fixed |
 | [a-failed-trial-deleted-the-earlier-one](a-failed-trial-deleted-the-earlier-one.md) | A trial that failed had already deleted the earlier one, and its error had no cause | 0.3.0 | fixed |
 | [a-folder-volume-replaced-an-hdf5-volume](a-folder-volume-replaced-an-hdf5-volume.md) | `--save-format tiff` or `zarr` with `--overwrite` deleted an HDF5 volume that had no suffix | 0.3.0 | fixed |
 | [a-full-disk-destroyed-the-report](a-full-disk-destroyed-the-report.md) | A full disk destroyed the earlier report, and the stump blocked the command | 0.3.0 | fixed |
@@ -55,6 +56,7 @@
 | [dropped-leader-replaces-report](dropped-leader-replaces-report.md) | A dropped leader replaced a finished job's report with parts that don't exist | 0.3.0 | fixed |
 | [empty-folders-of-drafts-stayed](empty-folders-of-drafts-stayed.md) | An interrupted collect, or a cancel during a submission, left an empty folder of drafts | 0.5.0 | fixed |
 | [finished-job-begins-again](finished-job-begins-again.md) | A job that finished as its command came back began again from nothing | 0.3.0 | fixed |
+| [finishing-lengthened-a-settled-job](finishing-lengthened-a-settled-job.md) | Finishing a stopped job that had chosen its own end made it 12 iterations longer | 0.7.0 | fixed |
 | [fork-keeps-the-work-folders-lock](fork-keeps-the-work-folders-lock.md) | A program that forked during `reconstruct` got an error for a finished job | 0.3.0 | fixed |
 | [full-disk-blocks-cancel](full-disk-blocks-cancel.md) | On a full disk, `jobs cancel` could not free it | 0.3.0 | fixed |
 | [ignored-options](ignored-options.md) | Options that would change the volume were accepted and ignored | 0.3.0 | fixed |
@@ -68,6 +70,7 @@
 | [out-on-nodes-redirects-a-job](out-on-nodes-redirects-a-job.md) | A second command with `--out-on-nodes` redirected a running job | 0.3.0 | fixed |
 | [out-was-a-link-or-a-mount-point](out-was-a-link-or-a-mount-point.md) | An `--out` that was a link was replaced, and one that was a mount point failed after the whole solve | 0.3.0 | fixed |
 | [parts-kept-the-old-pixel-size](parts-kept-the-old-pixel-size.md) | A corrected `--pixel-size` was ignored for a finished `--out-on-nodes` job | 0.3.0 | fixed |
+| [positions-of-tiles-were-misread](positions-of-tiles-were-misread.md) | A lone y motor was taken for x, and ambiguous tables were read in one way without a word. | 0.7.0 | fixed |
 | [python-refused-a-list-of-numpy-weights](python-refused-a-list-of-numpy-weights.md) | `reconstruct` refused a list of NumPy numbers, and `find_geometry(out="/")` raised `ValueError` | 0.3.0 | fixed |
 | [recon-missed-a-batchs-save](recon-missed-a-batchs-save.md) | Under --work-dir, each command looks in the other's folder | 0.5.0 | fixed |
 | [recon-took-a-job-from-its-collect](recon-took-a-job-from-its-collect.md) | The first command is refused while jobs collect waits for its job | 0.5.0 | fixed |
@@ -76,4 +79,5 @@
 | [sigterm-was-held-while-the-scan-hung](sigterm-was-held-while-the-scan-hung.md) | `recon` ignored SIGTERM if the scan's mount hung as it started | 0.3.0 | fixed |
 | [the-command-crashed-after-its-summary](the-command-crashed-after-its-summary.md) | The command crashed or hung after its summary, in three runs of one fault campaign | 0.3.0 | fixed |
 | [the-next-command-got-a-removed-work-folder](the-next-command-got-a-removed-work-folder.md) | A command that waited for a work folder got it just after it had been removed | 0.3.0 | fixed |
+| [tiles-slid-along-parallel-wires](tiles-slid-along-parallel-wires.md) | Noise on a ridge of scores passed for a peak, and moved tiles by up to 6 pixels from exact motors. | 0.7.0 | fixed |
 | [two-trials-shared-one-draft](two-trials-shared-one-draft.md) | A second trial deleted a running one's slices, or mixed its own with them | 0.3.0 | fixed |

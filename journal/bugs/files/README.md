@@ -5,6 +5,7 @@
 | [a-cone-beam-was-solved-as-parallel](a-cone-beam-was-solved-as-parallel.md) | A file that declared a near source was solved as if its beam were parallel | 0.6.0 | fixed |
 | [a-damaged-draft-was-taken-over](a-damaged-draft-was-taken-over.md) | A resumed job kept a draft's committed rows although one of its files had been deleted or cut short | 0.6.0 | fixed |
 | [a-declared-tilt-that-changes-was-ignored](a-declared-tilt-that-changes-was-ignored.md) | A second rotation that a NeXus file declares stops the run if it moves the image | 0.5.0 | fixed |
+| [a-list-of-frames-lost-its-masks](a-list-of-frames-lost-its-masks.md) | A list of masked frames was solved with the values under its masks | 0.7.0 | fixed |
 | [a-step-that-turns-was-undone-as-fixed](a-step-that-turns-was-undone-as-fixed.md) | A sideways move that was seen at only one angle is undone only if the other views confirm it | 0.5.0 | fixed |
 | [angle-tables](angle-tables.md) | Angle files were read as other numbers | 0.3.0 | fixed |
 | [darks-in-sub-folders](darks-in-sub-folders.md) | Darks in a TIFF scan's folder were silently taken as zero | 0.3.0 | fixed |

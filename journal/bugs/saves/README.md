@@ -12,6 +12,7 @@
 | [a-failed-job-handed-nothing-off](a-failed-job-handed-nothing-off.md) | A launcher's job that stopped with an error could not resume on other machines, and nothing said which it needed | 0.3.0 | fixed |
 | [a-failed-last-write-went-unseen](a-failed-last-write-went-unseen.md) | A failed write of offloaded state went unseen for 5 s, and the job saved what it had lost | 0.3.0 | fixed |
 | [a-finished-solve-waited-for-a-save](a-finished-solve-waited-for-a-save.md) | A solve that had done its iterations stood still for a save that it then deleted | 0.6.0 | fixed |
+| [a-forked-writer-saw-offloaded-arrays-change](a-forked-writer-saw-offloaded-arrays-change.md) | A forked writer's snapshot of an offloaded array mixed several iterations | 0.7.0 | fixed |
 | [a-full-disk-stopped-saves-during-a-drain](a-full-disk-stopped-saves-during-a-drain.md) | A save is committed once two disks hold it, and a draining node waits for it | 0.5.0 | fixed |
 | [a-job-gave-up-a-save-that-was-out-of-reach](a-job-gave-up-a-save-that-was-out-of-reach.md) | A job never starts again by itself; it waits or stops, and only --restart gives a save up | 0.5.0 | fixed |
 | [a-job-went-over-to-a-save-on-one-disk](a-job-went-over-to-a-save-on-one-disk.md) | A lost run's save gets its copies before a running job goes over to it | 0.5.0 | fixed |
@@ -25,6 +26,7 @@
 | [a-resume-deleted-the-save-that-the-receipts-named](a-resume-deleted-the-save-that-the-receipts-named.md) | A disk deletes a save only once it holds the next one's receipt, and keeps room for that | 0.4.0 | fixed |
 | [a-run-was-unsaved-while-its-disks-were-away](a-run-was-unsaved-while-its-disks-were-away.md) | A run is cancelled as unsaved only if every disk has answered | 0.5.0 | fixed |
 | [a-slow-disk-deleted-a-restored-copy](a-slow-disk-deleted-a-restored-copy.md) | A disk deletes only the packs that a commit names, so a slow one spares copies that were restored meanwhile | 0.4.0 | fixed |
+| [a-stale-or-broken-run-displaced-the-job](a-stale-or-broken-run-displaced-the-job.md) | A user's solver went over to a finished, cancelled or broken run's save, and lost its own | 0.7.0 | fixed |
 | [a-stopped-job-could-not-resume-elsewhere](a-stopped-job-could-not-resume-elsewhere.md) | After SIGTERM or SIGUSR1 the work folder often lacked the save that the record named | 0.3.0 | fixed |
 | [a-team-of-one-drained-without-a-save](a-team-of-one-drained-without-a-save.md) | SIGTERM to all nodes cost a team of one its iterations since the last save, as its spares left at once | 0.4.0 | fixed |
 | [an-old-disk-brought-back-a-cancelled-run](an-old-disk-brought-back-a-cancelled-run.md) | A node that returned with an old disk sent a job back to a cancelled run's save | 0.3.0 | fixed |
@@ -47,6 +49,9 @@
 | [one-dead-disk-stopped-every-recovery](one-dead-disk-stopped-every-recovery.md) | One dead or stalled disk under the cluster's folder stopped every recovery | 0.3.0 | fixed |
 | [one-disk-and-a-silent-registry-crawled](one-disk-and-a-silent-registry-crawled.md) | With one disk up and etcd down, every iteration took 10 s | 0.3.0 | fixed |
 | [one-file-was-called-two-copies](one-file-was-called-two-copies.md) | Linked files never replace true copies, and are not reported as saved | 0.5.0 | fixed |
+| [own-arrays-changed-unnoticed](own-arrays-changed-unnoticed.md) | A look at an offloaded array hid its damage, and an earlier view changed an array that is saved once | 0.7.0 | fixed |
+| [own-state-failed-in-silence-or-for-everyone](own-state-failed-in-silence-or-for-everyone.md) | A user's solver left its block after a failed save, hung its other ranks, or spoilt the cluster's registry | 0.7.0 | fixed |
+| [own-state-resumed-another-class](own-state-resumed-another-class.md) | A user's solver resumed the save of a geometry that differed in its class, and ended 45% off | 0.7.0 | fixed |
 | [restarting-a-warm-start-on-a-full-disk-crashed](restarting-a-warm-start-on-a-full-disk-crashed.md) | The command that makes room knows the initial volume | 0.5.0 | fixed |
 | [restored-registry-loses-saves](restored-registry-loses-saves.md) | After a registry was restored, a job that had saved since could not resume | 0.3.0 | fixed |
 | [retired-nodes-counted-against-a-majority](retired-nodes-counted-against-a-majority.md) | No majority is counted, and a command whose save's holders stay away ends and names them | 0.5.0 | fixed |

@@ -12,11 +12,13 @@
 | [a-leaning-plate-taken-for-the-beam](a-leaning-plate-taken-for-the-beam.md) | A wide plate that was not level was "corrected" as a changing beam | 0.3.0 | Replaced: By [fitting-the-beam](../../decisions/reading/fitting-the-beam.md) |
 | [a-light-plate-taken-for-air](a-light-plate-taken-for-air.md) | A light plate was taken for air and erased, if the beam was ever stronger than in the flats | 0.3.0 | fixed |
 | [a-mark-in-the-flats-overflowed](a-mark-in-the-flats-overflowed.md) | A bad pixel's mark in flats of a wider type than the projections gave a traceback | 0.3.0 | fixed |
+| [a-masks-orientation-was-ignored](a-masks-orientation-was-ignored.md) | A TIFF mask that was stored bottom-up masked the mirrored pixels. It is now refused. | 0.7.0 | fixed |
 | [a-mat-of-thin-fibres-is-refused](a-mat-of-thin-fibres-is-refused.md) | A sound mat of thin fibres is refused after its solve, as if it had phase fringes | 0.3.0 | Replaced: The refusal, by [doubtful-volumes](../../decisions/job/doubtful-volumes.md) |
 | [a-pause-for-flats](a-pause-for-flats.md) | A gap in the camera's numbers that holds flats or darks drops no projection, and one frame of zeros is no dark | 0.4.0 | fixed |
 | [a-pin-at-the-scans-end-cost-views](a-pin-at-the-scans-end-cost-views.md) | Screening left out sound views in which a dense pin was at the frame's side, and filled a level foil as a gap | 0.5.0 | open |
 | [a-pin-that-crosses-the-view-was-left-out](a-pin-that-crosses-the-view-was-left-out.md) | Views in which a dense pin crossed the detector were left out as blocked | 0.3.0 | fixed |
 | [a-range-of-projections-gets-the-wrong-beam](a-range-of-projections-gets-the-wrong-beam.md) | With `--start-proj`, screening allowed for the wrong beam, and a wide plate came out 41% too dense | 0.3.0 | Replaced: Where no air is in view, by [fitting-the-beam](../../decisions/reading/fitting-the-beam.md) |
+| [a-rim-without-noise-passed-for-air](a-rim-without-noise-passed-for-air.md) | Padding with 1+0j levelled no view, and inverted the volume. Whatever has no noise is now masked. | 0.7.0 | fixed |
 | [a-sagging-beam-taken-for-a-lean](a-sagging-beam-taken-for-a-lean.md) | A beam that sagged, or fell in an S, was taken for a leaning plate | 0.3.0 | Replaced: By [fitting-the-beam](../../decisions/reading/fitting-the-beam.md) |
 | [a-sample-that-swings-by-taken-for-the-beam](a-sample-that-swings-by-taken-for-the-beam.md) | A large sample far from the axis was "corrected" as a changing beam | 0.3.0 | Replaced: Where no air is in view, by [fitting-the-beam](../../decisions/reading/fitting-the-beam.md) |
 | [a-settling-beam-passed-for-a-lean](a-settling-beam-passed-for-a-lean.md) | An arc whose brightness runs from one extreme to another asks for the beam, and a full turn fits a lean beside a straight drift | 0.5.0 | fixed |
@@ -44,7 +46,9 @@
 | [fringed-scans-passed-in-silence](fringed-scans-passed-in-silence.md) | Most fringed scans got a poor volume without a word; light above the open beam, chosen in neighbouring views, now shows them without knowing the noise | 0.4.0 | open |
 | [gaps-were-filled-before-the-beam-was-fitted](gaps-were-filled-before-the-beam-was-fitted.md) | The small solve that fills a detector's gaps fits a wide sample's beam first | 0.5.0 | fixed |
 | [info-saw-less-than-recon](info-saw-less-than-recon.md) | `info` and `plan` screened a sample of a large scan, and missed what `recon` then mended | 0.3.0 | fixed |
+| [jumps-of-a-turn-stayed-in-unwrapped-phase](jumps-of-a-turn-stayed-in-unwrapped-phase.md) | Only four views were searched for jumps of 2π. Now all are, and one stop names the spoilt ones. | 0.7.0 | fixed |
 | [light-between-narrow-slits-taken-for-gaps](light-between-narrow-slits-taken-for-gaps.md) | Counts between narrow slits were taken for the marks of detector gaps | 0.3.0 | fixed |
+| [light-matter-beside-a-bead-passed-for-air](light-matter-beside-a-bead-passed-for-air.md) | Whatever lay under 2% of the peak was air, so a plate beside a dense bead read zero. | 0.7.0 | fixed |
 | [lost-frames-that-screening-missed](lost-frames-that-screening-missed.md) | Screening missed lost frames in interlaced, faint and compressed scans | 0.3.0 | fixed |
 | [monitor-counted-the-exposure-twice](monitor-counted-the-exposure-twice.md) | A decaying beam made the exposure count twice, or not at all | 0.5.0 | fixed |
 | [most-flats-showed-the-sample](most-flats-showed-the-sample.md) | Flats at two levels were averaged if the dim ones were the more | 0.3.0 | fixed |
@@ -52,6 +56,7 @@
 | [one-damaged-dark-displaced-the-others](one-damaged-dark-displaced-the-others.md) | One torn or half-level dark made screening leave out all the sound ones | 0.3.0 | fixed |
 | [paganins-filter-drew-on-cropped-rows](paganins-filter-drew-on-cropped-rows.md) | A band's phase filter ends its rows where they leave the least halo | 0.5.0 | open |
 | [paganins-filter-saw-only-the-chosen-rows](paganins-filter-saw-only-the-chosen-rows.md) | A band is read with the rows that its phase filter reaches | 0.5.0 | fixed |
+| [pores-in-a-medium-read-as-grains](pores-in-a-medium-read-as-grains.md) | An even medium beside a phase object was taken for air. Under the usual sign it no longer is. | 0.7.0 | open |
 | [raw-phase-was-taken-for-attenuation](raw-phase-was-taken-for-attenuation.md) | Phase that was wrapped, or had each view's offset and ramp, was solved as attenuation | 0.6.0 | open |
 | [rims-of-starved-shadows](rims-of-starved-shadows.md) | Pixels without light at the rim of a shadow stay dark, and are not repaired from lit neighbours | 0.4.0 | fixed |
 | [rows-that-go-dark-are-solved-as-sample](rows-that-go-dark-are-solved-as-sample.md) | Rows, columns or blocks that were dark, bright or frozen in only some frames were solved as part of the sample | 0.3.0 | open |

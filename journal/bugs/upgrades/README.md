@@ -13,7 +13,7 @@
 | [a-resumed-job-kept-an-earlier-releases-data-term](a-resumed-job-kept-an-earlier-releases-data-term.md) | A resumed 0.2.0 job kept a data term that this release would make differently | 0.3.0 | replaced |
 | [a-resumed-job-skipped-the-new-checks](a-resumed-job-skipped-the-new-checks.md) | A job that 0.2.0 had examined skipped every check that came later | 0.3.0 | Replaced: The stop, by [knowing-a-job-by-its-request](../../decisions/saving/knowing-a-job-by-its-request.md) |
 | [a-resumed-warm-start-kept-misplaced-densities](a-resumed-warm-start-kept-misplaced-densities.md) | A job that 0.4.0 began from a misplaced initial volume stops for review | 0.5.0 | fixed |
-| [an-earlier-releases-wrong-work-was-delivered](an-earlier-releases-wrong-work-was-delivered.md) | An earlier release's job keeps those of its faults that only its frames show | 0.5.0 | open |
+| [an-earlier-releases-wrong-work-was-delivered](an-earlier-releases-wrong-work-was-delivered.md) | An earlier release's job kept those of its faults that only its frames show | 0.5.0 | fixed |
 | [an-upgrade-refused-a-finished-jobs-report](an-upgrade-refused-a-finished-jobs-report.md) | The command of a job that an earlier release finished alone gets its report | 0.5.0 | fixed |
 | [an-upgraded-job-needs-its-registry](an-upgraded-job-needs-its-registry.md) | A job that an earlier release began started again if its registry was lost | 0.3.0 | fixed |
 | [earlier-releases-jobs-were-misjudged](earlier-releases-jobs-were-misjudged.md) | The command resumed two kinds of spoilt job, and gave up two others for a false reason | 0.3.0 | Replaced: Starting afresh for other corrections, by [knowing-a-job-by-its-request](../../decisions/saving/knowing-a-job-by-its-request.md) |
@@ -21,4 +21,5 @@
 | [nodes-finished-an-earlier-releases-spoilt-job](nodes-finished-an-earlier-releases-spoilt-job.md) | After an upgrade, the nodes finished an earlier release's spoilt job by themselves | 0.3.0 | fixed |
 | [old-jobs-at-their-least-memory-were-refused](old-jobs-at-their-least-memory-were-refused.md) | An earlier release's job at its least `--memory` did not resume under its own command | 0.4.0 | open |
 | [some-faults-of-0-4-0-passed-the-upgrade](some-faults-of-0-4-0-passed-the-upgrade.md) | `recon` and `jobs collect` share one review of an earlier release's job, with two more known faults | 0.5.0 | replaced |
+| [steering-another-releases-nodes](steering-another-releases-nodes.md) | Steering a job on another release's nodes announced a length that it never made | 0.7.0 | fixed |
 | [up-stopped-an-earlier-releases-running-jobs](up-stopped-an-earlier-releases-running-jobs.md) | `cluster up` stopped the jobs of a 0.2.0 cluster that was still running | 0.3.0 | fixed |

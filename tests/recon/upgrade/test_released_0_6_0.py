@@ -93,6 +93,13 @@ def test_a_job_of_0_6_0_resumes_and_gives_that_releases_volume(case):
     check_resumes(f"{line} --out {case}-out.h5", wanted)
 
 
+def test_a_job_of_0_6_0_whose_phase_jumps_goes_on_and_is_doubted():
+    run(FOLDER, f"recon jumps.h5 {PHASE} --out jumps-out.h5 --report resumed.json", status=1)
+    report = json.loads(Path("resumed.json").read_text())
+    assert report["resumed_from"] == [SAVED_ITERATION]
+    assert "jumps by 2π" in report["doubts"][str(FOLDER / "jumps-out.doubtful.h5")]
+
+
 def test_a_standing_cluster_of_0_6_0_finishes_its_job_and_keeps_its_parts():
     parts = {part: part.read_bytes() for part in FOLDER.glob("cluster/nodes/*/volumes/*/*.h5")}
     with running("cluster"):
