@@ -26,6 +26,11 @@ def test_no_survey_raises_it(faintest, hidden, lightest_part, noise):
     assert detail(Shades(faintest, 1.0, hidden, lightest_part), noise=noise) <= detail()
 
 
+def test_any_gaps_lower_it_however_clean_their_air():
+    """Among pins in air, under a high dose, the whole limit foresaw changes of 15%."""
+    assert detail(Shades(0.3, 1.0, hidden=1e-6)) < 0.2 * detail()
+
+
 @pytest.mark.parametrize("iterations", [40, 60, 80, 200])
 @pytest.mark.parametrize("tolerance", [0.099, 0.1, 0.2, 1000])
 def test_no_tolerance_raises_it(tolerance, iterations):

@@ -41,9 +41,9 @@ that share of the detail."""
 _LIGHT_PARTS, _IN_LIGHT_PARTS = (0.005, 0.04), (0.3, 1.0)
 """A part's shade over the bulk's, and the share of the detail for it. The bulk's errors spread into
 it: see `journal/bugs/reuse/a-light-part-beside-a-dense-one.md`."""
-_LIGHTEST_BODY, _IN_A_HIDDEN_BODY = 3e-5, 0.15
-"""A body around markers is taken to be there, unless it must be under that share of the densest
-shade; and the share of the detail for it."""
+_BESIDE_GAPS = 0.15
+"""The share of the detail for grains or a small sample. A light body may hide around them, and in
+clean air no noise hides an error."""
 _LEVEL = math.radians(5)  # a smaller tilt counts as none
 _STIFF_WAVES = 5.0
 """Planes with fewer waves across the slab never rest. Their turns would ring."""
@@ -155,13 +155,12 @@ def share_of_detail(
     shades = survey.shades
     if not shades.densest:
         return 0.0
-    may_hide_a_body = shades.hidden > _LIGHTEST_BODY * shades.densest
     is_undamped = abs(geometry.tilt) < _SLIGHT_TILT or tv_weight < _WEAK_TV
     share = _length(iterations) ** 2 * (_IF_UNDAMPED if is_undamped else 1.0)
     return share * min(
         even_range * shades.faintest / shades.densest,
         float(np.interp(shades.lightest_part, _LIGHT_PARTS, _IN_LIGHT_PARTS)),
-        _IN_A_HIDDEN_BODY if may_hide_a_body else 1.0,
+        _BESIDE_GAPS if shades.hidden else 1.0,
     )
 
 

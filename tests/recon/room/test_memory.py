@@ -18,7 +18,7 @@ from nearhit.checks.geometry.examiner import Examiner
 from nearhit.checks.geometry.sampling import Sampling
 from nearhit.cluster.resources import size_text
 from nearhit.engine.budget import STREAMED_COPIES
-from nearhit.engine.error_limits import CLOSING_ITERATIONS
+from nearhit.engine.payoff import ALWAYS_CACHE_VARIABLE
 from nearhit.errors import NearhitError
 from nearhit.jobs.queue import room
 from nearhit.lamino.geometry import make_geometry
@@ -88,8 +88,7 @@ def test_the_cache_stays_on_while_state_is_offloaded(
     job = {"iterations": 40, "tv_weight": [1, 0]}
     exact = solve(tmp_path, "exact.h5", no_cache=True, **job)
     limited = solve(tmp_path, "limited.h5", memory=limit, tolerance=0.1, **job)
-    # Whole planes, or none, serve the steps from zero and the refreshes of the solve without TV.
-    assert limited.bypassed == (2 + 6 + CLOSING_ITERATIONS) * len(limited.hits[0])
+    assert limited.bypassed == 2 * len(limited.hits[0])  # the steps from zero
     assert limited.near_misses == limited.lookups > limited.bypassed
     for volume, expected in zip(limited.volumes, exact.volumes, strict=True):
         assert distance(read(volume), read(expected)) < 0.01
@@ -272,7 +271,9 @@ def test_a_state_that_is_mostly_on_disk_gets_replays_and_one_mostly_in_memory_st
     assert budget.streams and 0.9 * many.rows < budget.rows_kept and budget.window
 
 
-def test_plan_divides_the_state_among_the_nodes():
+def test_plan_divides_the_state_among_the_nodes(monkeypatch):
+    monkeypatch.delenv(ALWAYS_CACHE_VARIABLE)
+
     def plan(*words):
         line = command("plan", "--shape", 1500, 1000, 2048, "--lamino-angle", 20, "--slices", 600)
         return subprocess.run([*line, *words], capture_output=True, text=True)
@@ -294,12 +295,14 @@ def plan_of(*words):
     return json.loads(subprocess.run([*line, *words], capture_output=True, check=True).stdout)
 
 
-def test_plan_counts_the_form_that_one_machine_solves_in():
+def test_plan_counts_the_form_that_one_machine_solves_in(monkeypatch):
+    monkeypatch.delenv(ALWAYS_CACHE_VARIABLE)
     roomy, exact = (plan_of("--slices", "192", *words) for words in ([], ["--no-cache"]))
     voxels = math.prod(roomy["grid"])
     assert 1.9 < (roomy["state"] - exact["state"]) / voxels < 2.5  # the last step, in half floats
     tight = plan_of("--slices", "192", "--memory", str(exact["iterating_memory"]))
     assert roomy["cache"] and not tight["cache"] and tight["state"] == exact["state"]
+    assert plan_of("--slices", "192", "--detector-blur", "1")["cache"] is False
     small = plan_of("--slices", "192", "--memory", "1G")
     assert small["cache"] and 22 < small["state"] / voxels < 23  # with its gradient and kernels
 
