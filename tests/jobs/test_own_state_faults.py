@@ -188,6 +188,14 @@ def test_another_geometrys_lost_save_does_not_displace_ones_own(cluster):
     check(launch(cluster, 1, stirring(3)), 2, 3)
 
 
+def test_a_job_that_begins_again_while_it_is_being_forgotten_stays(cluster, monkeypatch):
+    launch(cluster, 1, stirring(1, then=lambda state: state.finish()))
+    monkeypatch.setattr(endings, "KEPT", 0)
+    monkeypatch.setattr(endings, "discard", lambda *_: launch(cluster, 1, stirring(2)))
+    endings.forget_old_jobs(cluster)
+    assert Ledger(cluster.registry, JOB).read().saved_iteration == 2
+
+
 def test_a_cancel_in_a_copy_of_the_clusters_folder_condemns_nothing(cluster, tmp_path):
     launch(cluster, 1, stirring(2))
     copy = Cluster.open(shutil.copytree(cluster.folder, tmp_path / "copy"))

@@ -156,7 +156,8 @@ def forget_old_jobs(cluster: Cluster) -> None:
             with suppress(UnknownJob):
                 discard(cluster, job, record.run)
                 ledger.note_ended(record)
-                _forget(cluster, job)
+                if ledger.read() == record:  # asking the disks can take seconds
+                    _forget(cluster, job)
 
 
 def _forget(cluster: Cluster, job: str) -> None:
