@@ -208,6 +208,18 @@ def test_a_job_that_failed_keeps_its_priority(desk, is_set_later):
     assert desk.queue.ticket("job").priority == "low"
 
 
+def test_an_error_in_one_jobs_plan_stops_no_other(desk, monkeypatch):
+    def failing(sizing, team, disks=1, needs_on=room.needs_on):
+        needs = needs_on(sizing, team, disks)
+        return 1 / 0 if needs.memory > 8 * GB else needs
+
+    for job, gb in ("first", 6), ("broken", 9), ("next", 5):
+        desk.submit(job, gb)
+    monkeypatch.setattr(room, "needs_on", failing)
+    desk.end("first")
+    assert desk.running() == ["next"] and "ZeroDivisionError" in desk.queue.shortage
+
+
 def test_a_job_that_failed_as_it_waited_frees_its_output_and_its_turn(desk):
     for job in "first", "a", "b", "c":
         desk.submit(job, 9)

@@ -142,6 +142,16 @@ def test_finishing_a_stopped_job_that_chose_its_own_end_adds_nothing(tmp_path, m
     assert nearhit.finish_job(cluster.spec, "j") == 46
 
 
+def test_a_job_that_ends_just_then_confirms_no_new_length(tmp_path, monkeypatch):
+    cluster = Cluster.open(tmp_path / "cluster", create=True)
+    ledger = JobRecords(cluster.registry, "j").ledger
+    ledger.create(msgspec.json.encode(Spec(10)))
+    ending = lambda _: {"j": ledger.set_status(None, "done").status}  # noqa: E731
+    monkeypatch.setattr("nearhit.jobs.client.steering.statuses", ending)
+    with pytest.raises(NearhitError, match="just ended"):
+        nearhit.set_job(cluster.spec, "j", iterations=20)
+
+
 def test_a_job_that_is_writing_its_volume_says_that_it_is_too_late(tmp_path, monkeypatch):
     monkeypatch.setattr("nearhit.jobs.client.steering.statuses", lambda _: {"j": "running"})
     cluster = Cluster.open(tmp_path / "cluster", create=True)

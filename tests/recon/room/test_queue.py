@@ -237,6 +237,8 @@ def test_the_registry_does_not_grow_with_finished_jobs(up, scan, tmp_path, monke
         ids.append(solve(cluster, scan, tmp_path / f"{number}.h5", iterations=2).job)
     keys = [key for key in cluster.registry.keys("") if not key.startswith("queue/")]
     keys.remove("forgotten-epoch")
+    keys.remove(forgotten := "forgotten-runs/000000000001")
+    assert len(cluster.registry.get(forgotten).value) == 8 * 4  # bytes for each forgotten run
     assert {key.split("/")[1] for key in keys} == set(ids[-2:])
     assert solve(cluster, scan, tmp_path / "0.h5", iterations=2, overwrite=True).job == ids[0]
 

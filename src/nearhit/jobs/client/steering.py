@@ -104,10 +104,13 @@ class _Steering:
         team = Team.of(self._record)  # a large one has a key in place of its members
         is_running &= bool(team.key) or not team.is_drained
         self._asked.post(iterations)
-        length = (is_running and self._await_answer(iterations)) or max(iterations, self._soonest)
+        answer = is_running and self._await_answer(iterations)
+        length = answer or max(iterations, self._soonest)
         record = self._job_records.ledger.read()
         if not (record and record.run == self._record.run and record.needs_state):
             self._job_records.registry.delete(self._asked.key)
+            if not answer:  # which would tell how it ended
+                raise NearhitError(f"job {self._job} has just ended, without this change")
         elif length != iterations and self._asked.peek() == iterations:
             self._asked.post(length)
         Queue(self._cluster).amend(self._job, iterations=length)

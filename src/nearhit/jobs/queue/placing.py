@@ -120,14 +120,21 @@ class Placing:
         return [*queue.values()]
 
     def _reserve(self, ticket: Ticket, tickets: list[Ticket]) -> Reservation | str:
-        """The reservation, or what is lacking. A job never offloads to make room for others."""
-        nodes, others = self._nodes, holdings(tickets, ticket.job)
-        if not nodes:
+        """The reservation, or what is lacking. No error in one job's plan stops the others."""
+        if not self._nodes:
             return "a node that is up"
         try:
-            sizing = self._load(ticket.job)[1]
+            return self._reserve_beside(ticket, holdings(tickets, ticket.job))
+        except RegistryUnavailable:
+            raise
         except UnknownKind:
             return f"a machine that has the code of job {ticket.job}"
+        except Exception as error:
+            return f"nodes on which job {ticket.job} can be planned ({error!r})"
+
+    def _reserve_beside(self, ticket: Ticket, others: list[Holding]) -> Reservation | str:
+        """A job never offloads to make room for others."""
+        nodes, sizing = self._nodes, self._load(ticket.job)[1]
         team = best_team(sizing, least_busy_first(nodes, others), ticket.nodes)
         needs = room.needs_on(sizing, team, len(nodes))
         left, node = room.memory_left(team, nodes, [other.reservation for other in others])
