@@ -11,7 +11,7 @@ from pathlib import Path
 HUGE_PAGE = 2 << 20
 _MFD_CLOEXEC = 1
 _MAP_FIXED = 0x10
-_AT_FDCWD, _RENAME_EXCHANGE = -100, 2
+_AT_FDCWD, _RENAME_NOREPLACE, _RENAME_EXCHANGE = -100, 1, 2
 _MADV_POPULATE_WRITE, _MADV_COLLAPSE = 23, 25
 _M_TRIM_THRESHOLD = -1
 _M_MMAP_THRESHOLD = -3
@@ -86,9 +86,18 @@ def allocate(file: int, size: int) -> None:
 
 def exchange(first: Path, second: Path) -> bool:
     """Swap two names in one step. False if the file system can't, as NFS can't."""
+    return _rename(first, second, _RENAME_EXCHANGE)
+
+
+def rename_to_free_name(path: Path, name: Path) -> bool:
+    """Raises `FileExistsError` if it is taken. False if the file system can't, as NFS can't."""
+    return _rename(path, name, _RENAME_NOREPLACE)
+
+
+def _rename(first: Path, second: Path, flags: int) -> bool:
     if not hasattr(_libc, "renameat2"):  # glibc before 2.28
         return False
-    if not _libc.renameat2(_AT_FDCWD, bytes(first), _AT_FDCWD, bytes(second), _RENAME_EXCHANGE):
+    if not _libc.renameat2(_AT_FDCWD, bytes(first), _AT_FDCWD, bytes(second), flags):
         return True
     if (error := _last_error()).errno in (errno.EINVAL, errno.ENOSYS, errno.EOPNOTSUPP):
         return False

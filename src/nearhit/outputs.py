@@ -14,7 +14,7 @@ from typing import BinaryIO, Literal
 
 import msgspec
 
-from nearhit import waits
+from nearhit import ownership, waits
 from nearhit.errors import NearhitError
 
 VOXEL_VALUES = "attenuation per pixel"
@@ -29,6 +29,7 @@ CONFIG_MARK = "# nearhit: the options of a run, for --config"
 """The first line of a parameter file that a run has written."""
 _MOST_JSON_BYTES = 256 << 20
 _HEAD_BYTES = 1 << 14
+_MOST_LINKS = 40  # in a row, as in Linux
 
 Kind = Literal[
     "report", "report page", "picture", "trial record", "trial slice", "parameter file",
@@ -41,6 +42,7 @@ Kind = Literal[
 def check(path: Path, kind: Kind, option: str) -> None:
     """Raise unless `path` can be written and holds nothing of another kind. `option` named it."""
     with _explained(path, kind):
+        refuse_planted_link(path)
         if path.exists() and not (path.is_file() or path.is_dir()):
             return  # a pipe or a terminal loses nothing
         refuse_another_kind(path, kind, option)
@@ -69,7 +71,20 @@ def write(path: Path, content: bytes, kind: Kind, option: str) -> None:
 
 def _is_written_in_place(path: Path) -> bool:
     """A pipe, a terminal or an empty file, which the shell may hold open for us."""
-    return path.exists() and not (path.is_file() and path.stat().st_size)
+    if not path.is_file():
+        return path.exists()
+    return not (found := path.stat()).st_size and found.st_nlink <= 1
+
+
+@waits.on(waits.FILE)
+def refuse_planted_link(path: Path) -> None:
+    """An output goes where a link leads only if no other user can have put that in its way."""
+    for _ in range(_MOST_LINKS):
+        if not os.path.islink(path):
+            return
+        if os.access(path.parent, os.W_OK):
+            ownership.check_owner(path, path.lstat(), "remove that link, or name where it leads")
+        path = path.parent / path.readlink()
 
 
 @waits.on(waits.FILE)
@@ -78,6 +93,7 @@ def replacing(path: Path, kind: Kind) -> Iterator[Path]:
     """Where to write a file that takes the place of `path`, or of its link's target, once whole."""
     with _explained(path, kind):
         target = path.resolve()
+        refuse_planted_link(path)
         new = target.with_name(f".{target.name[:40]}.{os.urandom(4).hex()}.partial")
         try:
             yield new

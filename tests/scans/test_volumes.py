@@ -238,11 +238,11 @@ def test_an_epoch_that_wakes_cannot_touch_the_volume(
             write_rows(draft, 0, (2 if solve else epoch) * ROWS[:, :2])
         writing.finish(draft)
 
-    def hang(*arguments):
+    def hang(*arguments, **named):
         if next(calls) == hangs_at:
             run_epoch(2)
             handed_over.append(read_independently(spec)[0])
-        return real(*arguments)
+        return real(*arguments, **named)
 
     for hangs_at in count():
         if earlier:

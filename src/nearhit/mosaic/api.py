@@ -4,7 +4,7 @@ import os
 import time
 from collections.abc import Callable, Iterable
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import ExitStack, suppress
+from contextlib import ExitStack
 from pathlib import Path
 from typing import Any
 
@@ -13,7 +13,7 @@ import numpy as np
 import xxhash
 from msgspec.structs import asdict, replace
 
-from nearhit import outputs
+from nearhit import outputs, ownership
 from nearhit.cluster.resources import machine_cores
 from nearhit.errors import NearhitError
 from nearhit.jobs.records import Progress
@@ -29,8 +29,9 @@ from nearhit.recon.job.options import AT_ONCE
 from nearhit.scans.opening import open_files
 from nearhit.scans.source import as_path
 from nearhit.scans.volumes import staging
-from nearhit.scans.volumes.reading import open_volume
+from nearhit.scans.volumes.reading import open_volume, read_description
 from nearhit.scans.volumes.spec import STORAGE, VolumeSpec, format_for, storage_of
+from nearhit.scans.volumes.target import Origin, is_whole, present_at
 
 _MOST_TILES, _MOST_THREADS = 4096, 16
 _SAME_SIZE = 1e-3
@@ -83,10 +84,12 @@ class Mosaic:
         out = self._options.outputs[0]
         self._spec = VolumeSpec(
             str(out), format_for(str(out), self._options.save_format), (1, 1, 1)
-        )
+        ).in_place_of(present_at(str(out)) if self._options.overwrite else None)
         self._check_outputs()
         of_tiles = {name: value for name, value in options.items() if name not in _OF_THE_WHOLE}
         folder = as_path("tile_dir", tile_dir or f"{out}.tiles")
+        if not tile_dir:
+            ownership.check_folder(Path(folder), "choose another with --tile-dir")
         self.batch = Batch(scans, folder, at_once, **of_tiles)
         self._raise_problems("can't be read", "failed")
         paths = [*map(Path, self.batch.names)]
@@ -141,7 +144,7 @@ class Mosaic:
             shift, shape = blending.on_grid(tiles, placement.corners)
             corners = (placement.corners + shift).round(2) + 0.0
             spec = self._spec_for(tiles, corners, shape)
-            if not staging.is_published(spec, run := f"{spec.parameters['job']}.0"):
+            if run := _run_to_write(spec):
                 staging.check(spec, self.batch.names)
                 blending.blend(tiles, corners, spec, run, pool)
         self._seconds |= {"place": placed - began, "blend": time.perf_counter() - placed}
@@ -168,10 +171,10 @@ class Mosaic:
 
     def _check_outputs(self) -> None:
         """An earlier mosaic may be this one, which only its solved tiles can tell."""
-        overwrite = self._options.overwrite
-        with suppress(NearhitError), open_volume(self._spec.path) as earlier:
-            overwrite |= "mosaic" in earlier.parameters
-        staging.check(replace(self._spec, overwrite=overwrite))
+        spec = self._spec
+        if "mosaic" in read_description(Path(spec.path)).get("parameters", {}):
+            spec = spec.in_place_of(present_at(spec.path))
+        staging.check(spec)
         if self._options.report:
             outputs.check(Path(self._options.report), "mosaic's report", "--report")
 
@@ -205,10 +208,7 @@ class Mosaic:
         parameters |= (storage := storage_of(asdict(self._options)))
         parameters["job"] = xxhash.xxh3_64_hexdigest(msgspec.json.encode((made_of, storage)))
         parameters |= {"slices": int(shape[0]), "mosaic": places}
-        overwrite = self._options.overwrite
-        return replace(
-            self._spec, shape=tuple(shape.tolist()), parameters=parameters, overwrite=overwrite
-        )
+        return replace(self._spec, shape=tuple(shape.tolist()), parameters=parameters)
 
     def _report(
         self, spec: VolumeSpec, tiles: list[Tile], placement: placing.Placement, corners: np.ndarray
@@ -241,3 +241,20 @@ class Mosaic:
             spec.parameters["job"], spec.path, spec.shape, placement.axes, placed, overlaps,
             notices, self._seconds,
         )  # fmt: skip
+
+
+def _run_to_write(spec: VolumeSpec) -> str | None:
+    """None if this very mosaic is there, whole, and is not to be overwritten.
+
+    The same command gets the same run again, and with it an interrupted attempt's draft.
+    """
+    first, second = (f"{spec.parameters['job']}.{number}" for number in range(2))
+    there = Origin.at(spec.path)
+    if not spec.overwrite and there in (Origin.of(spec, first), Origin.of(spec, second)):
+        if is_whole(spec.path):
+            return None
+        raise NearhitError(
+            f"{spec.path} already exists, but some of its files are missing or have another "
+            "length; pass --overwrite to write it again"
+        )
+    return second if there.run == first else first

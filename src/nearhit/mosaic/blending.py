@@ -2,6 +2,7 @@
 
 from collections.abc import Sequence
 from concurrent.futures import Executor
+from importlib.metadata import version
 
 import numpy as np
 from msgspec.structs import replace
@@ -38,7 +39,7 @@ def on_grid(tiles: Sequence[Tile], corners: np.ndarray) -> tuple[np.ndarray, np.
 def blend(
     tiles: Sequence[Tile], corners: np.ndarray, spec: VolumeSpec, run: str, pool: Executor
 ) -> None:
-    """Write the volume. An earlier attempt's rows are kept."""
+    """Write the volume. An earlier attempt's rows are kept, if they are undamaged."""
     (depth, height, width), together = spec.shape, slices_together(spec)
     slices = max(together, _LEAST_SLICES)
     rows = min(_BLOCK_VOXELS // (min(slices, depth) * width), _MOST_ROWS)
@@ -61,9 +62,10 @@ def blend(
     if coding.labels:  # resampling overshoots, so the tiles' own range won't do
         extremes = np.array(parallel_map(ends, blocks, pool))
         coding = Coding.covering(spec.dtype, float(extremes.min()), float(extremes.max()))
-    staging.prepare(spec, run)
-    draft = staging.Draft(spec, run, 1)
-    staging.begin(draft, replace(spec, parameters=spec.parameters | coding.labels))
+    draft = staging.next_epoch(spec, run)
+    wanted = replace(spec, parameters=spec.parameters | coding.labels)
+    if not staging.begin(draft, wanted, solve=f"mosaic of {version('nearhit')}"):
+        return staging.abandon(spec, run)  # the same command has finished it meanwhile
     writer, committed = Writer(draft), draft.committed()
     for part in _steps(height, _COMMITTED_TOGETHER * rows):
         if (part.start, part.stop) not in committed:

@@ -38,6 +38,7 @@ from nearhit.recon.job.synthetic import open_any
 from nearhit.scans.corrections import Corrections
 from nearhit.scans.scan import Scan
 from nearhit.scans.source import ScanSource
+from nearhit.scans.volumes.target import present_at
 
 
 class Launch(NamedTuple):
@@ -77,6 +78,8 @@ class _Command:
         found_shifts.check_place(source, options)
         stalls = StallWatch(source.path, options.out, options.most_iterations, watcher)
         self._stalls = stack.enter_context(stalls)
+        for path in map(str, options.outputs if options.overwrite else ()):
+            caller.present[path] = caller.present.get(path) or present_at(path)
         self._scan = stack.enter_context(open_any(source))
         self._stamp = ScanStamp(self._scan)
         start = stack.enter_context(given_initial(self._scan, options))
@@ -100,7 +103,9 @@ class _Command:
                 early = EarlyReading(cluster, scan, self._stamp.text, options.nodes, memory)
                 new.early_reading = self._stack.enter_context(closing(early))
             with self._stamp.unchanged():
-                self._asked = asked = Asked(cluster, scan, options, new.identity, self._initial)
+                self._asked = asked = Asked(
+                    cluster, scan, options, new.identity, self._initial, self._caller.present
+                )
                 found = find_run(cluster, asked, new, options)
                 laps.end("submit")
                 while self._caller.await_turn(cluster, found):

@@ -13,13 +13,13 @@ from functools import partial
 from pathlib import Path
 
 
-def open_direct(path: Path, flags: int) -> int:
+def open_direct(path: Path | str, flags: int, dir_fd: int | None = None) -> int:
     try:
-        return os.open(path, flags | os.O_DIRECT, 0o600)
+        return os.open(path, flags | os.O_DIRECT, 0o600, dir_fd=dir_fd)
     except OSError as error:
         if error.errno != errno.EINVAL:
             raise
-        return os.open(path, flags, 0o600)
+        return os.open(path, flags, 0o600, dir_fd=dir_fd)
 
 
 def is_direct(file: int) -> bool:

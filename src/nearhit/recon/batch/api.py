@@ -6,8 +6,9 @@ from functools import partial
 from pathlib import Path
 from typing import Any
 
-from msgspec.structs import asdict, astuple, replace
+from msgspec.structs import asdict, replace
 
+from nearhit import outputs
 from nearhit.errors import NearhitError, check_recordable
 from nearhit.jobs.records import Progress
 from nearhit.recon.api import parse_request, with_config
@@ -66,7 +67,8 @@ class Batch:
         if at_once not in range(1, _MOST_AT_ONCE + 1):
             raise NearhitError(f"--at-once must be 1 to {_MOST_AT_ONCE}, not {at_once!r}")
         self._at_once = int(at_once)
-        self.folder = Path(os.path.realpath(os.path.expanduser(as_path("out_dir", out_dir))))
+        outputs.refuse_planted_link(given := Path(os.path.expanduser(as_path("out_dir", out_dir))))
+        self.folder = Path(os.path.realpath(given))
         stand_ins = dict.fromkeys(("path", "out"), str(self.folder))
         self._source, self._options = parse_request(options | stand_ins)
         common = asdict(self._source) | asdict(self._options)
@@ -77,6 +79,7 @@ class Batch:
         names = OutputFolder(self.folder, self._was_made_from).claim_names(usable)
         self.names = {str(path): names[path] for path in usable}
         """For each scan that can be run, what its outputs are called."""
+        self._tasks = [_with_present(self._task(*named)) for named in self.names.items()]
         own: dict[str, Any] = {"scans": [*self._outcomes], "out_dir": str(self.folder)}
         own |= {"at_once": self._at_once} if at_once != AT_ONCE else {}
         self._config = parameter_files.Pending(
@@ -100,12 +103,13 @@ class Batch:
         def watch(scan: str, told: Progress) -> None:
             self._config.watching(partial(progress, scan))(told)
 
-        Schedule(map(self._task, self.names, self.names.values()), self._at_once, watch, note).run()
+        Schedule(self._tasks, self._at_once, watch, note).run()
 
     def _was_made_from(self, name: str, scan: Path) -> bool:
         from nearhit.recon.batch.finished import has_made  # it imports NumPy
 
-        return has_made(*astuple(self._task(str(scan), name)))
+        task = self._task(str(scan), name)
+        return has_made(task.source, task.options)
 
     def _task(self, scan: str, name: str) -> Task:
         options = self._options
@@ -117,6 +121,17 @@ class Batch:
             work_dir=options.work_dir and batch_work_folder(options.work_dir, volume),
         )
         return Task(replace(self._source, path=scan), options)
+
+
+def _with_present(task: Task) -> Task:
+    """A scan's turn may come hours after `--overwrite` was given."""
+    if not task.options.overwrite:
+        return task
+    from nearhit.scans.volumes.target import present_at  # it imports NumPy
+
+    return replace(
+        task, present={path: present_at(path) for path in map(str, task.options.outputs)}
+    )
 
 
 def _scan_paths(scans: Iterable[str | os.PathLike[str]], folder: Path) -> list[Path]:

@@ -18,7 +18,7 @@ from pathlib import Path
 
 import msgspec
 
-from nearhit import outputs, waits
+from nearhit import outputs, ownership, waits
 from nearhit.cluster import cluster_folder, data_folder
 from nearhit.cluster.disk import files, nfs
 from nearhit.errors import NearhitError
@@ -52,7 +52,7 @@ class OutputFolder:
         busy = f"another batch has been choosing names in {self.path} for a minute"
         given = {scan: Owner.of(scan, self.path) for scan in scans}
         with self._explained():
-            files.make_folder(self._records)
+            self._make_records()
             with data_folder.lock(self._records / "lock", busy, patience=60.0):
                 owners = self._read_owners()
                 names = self._choose_names(given, owners)
@@ -135,8 +135,17 @@ class OutputFolder:
         except (msgspec.DecodeError, UnicodeDecodeError):
             raise NearhitError(f"{path} is damaged; remove it, or choose another folder") from None
 
+    def _make_records(self) -> None:
+        """They say which volumes may be skipped, so no other user's are trusted."""
+        files.make_folder(self.path.parent)
+        for folder in self.path, self._records:
+            if not folder.is_dir():
+                folder.mkdir(ownership.FOLDER_MODE, exist_ok=True)
+                files.sync_folder(folder.parent)
+        ownership.check_folder(self._records, "choose another folder for the volumes")
+
     def _write(self, name: str, content: bytes) -> None:
-        files.make_folder(self._records)
+        self._make_records()
         with files.draft(self._records, content, durable=True) as draft:
             draft.replace(self._records / name)
         files.sync_folder(self._records)

@@ -76,7 +76,7 @@ def _reconstruct(task: Task, batch: _Batch) -> Outcome:
     check_modes(msgspec.structs.asdict(source) | msgspec.structs.asdict(options))
     if earlier := background_call.run(lambda _: finished.earlier_outcome(source, options), watch):
         return earlier
-    caller = Caller(began, await_turn, report_place)
+    caller = Caller(began, await_turn, report_place, task.present)
     report = api.run(source, options, watch, caller, background_call.run)
     if not report:
         return Outcome(source.path, "helped")

@@ -9,6 +9,7 @@ from nearhit.questions import Question
 from nearhit.recon.job.options import Options
 from nearhit.recon.job.run_report import RunReport
 from nearhit.scans.source import ScanSource
+from nearhit.scans.volumes.spec import Present
 
 State = Literal["done", "skipped", "doubtful", "failed", "stopped", "not begun", "helped"]
 
@@ -18,6 +19,8 @@ class Task(msgspec.Struct):
 
     source: ScanSource
     options: Options
+    present: dict[str, Present] = {}
+    """What `--overwrite` was given for, by output."""
 
 
 class Ready(msgspec.Struct, tag=True):

@@ -38,8 +38,8 @@ from nearhit.recon.upgrade import formats
 from nearhit.recon.upgrade.convert import converted
 from nearhit.scans.corrections import Corrections
 from nearhit.scans.volumes import staging
-from nearhit.scans.volumes.staging import in_place_of_the_present
-from nearhit.scans.volumes.target import target_of
+from nearhit.scans.volumes.spec import Present
+from nearhit.scans.volumes.target import present_at, target_of
 from nearhit.state.disks.store import shared_stores
 from nearhit.state.ledger import Ledger, list_jobs
 from nearhit.state.records import JobRecord
@@ -92,13 +92,14 @@ def collect(place: str, job: str, out: str, overwrite: bool, watcher: Watcher) -
             options, cluster, prepared_job(cluster.registry, spec, record)
         )
     found_shifts.check_place(spec.source, options)
+    present = {path: present_at(path) for path, _ in identity.outputs(options) if overwrite}
     with (
         stop.caught() if is_private else nullcontext(),
         cluster_for(options, Ranks(0, 1), "", stop) as ready,
     ):
         assert ready
         reaching.check_releases(cluster := ready())
-        report = _finish(cluster, job, options, orders, watcher, stop)
+        report = _finish(cluster, job, options, present, orders, watcher, stop)
     report.seconds = time.monotonic() - began
     return report
 
@@ -208,8 +209,9 @@ def _has_finished(job: str, paths: list[str]) -> NearhitError:
 
 
 def _finish(
-    cluster: Cluster, job: str, options: Options, orders: Orders, watcher: Watcher, stop: StopSignal
-) -> RunReport:
+    cluster: Cluster, job: str, options: Options, present: dict[str, Present], orders: Orders,
+    watcher: Watcher, stop: StopSignal,
+) -> RunReport:  # fmt: skip
     stored, record = _collectable(cluster, job)
     disks = Recall(cluster, job, solving_nodes(cluster))
     record = disks.catch_up(record)
@@ -219,9 +221,7 @@ def _finish(
             "that are down; start them and collect it again"
         )
     places = tuple(
-        in_place_of_the_present(
-            replace(volume, path=path, format=kind, overwrite=options.overwrite)
-        )
+        replace(volume, path=path, format=kind).in_place_of(present.get(path))
         for volume, (path, kind) in zip(stored.volumes, identity.outputs(options), strict=True)
     )
     encoded = Ledger(cluster.registry, job).spec(record)

@@ -13,8 +13,7 @@ from pathlib import Path
 
 from nearhit import waits
 from nearhit.recon.job.options import Options
-from nearhit.scans.volumes.spec import bare_name
-from nearhit.scans.volumes.target import is_doubtful_name
+from nearhit.scans.volumes.spec import bare_name, is_doubtful_name
 
 
 @waits.on(waits.VOLUME)

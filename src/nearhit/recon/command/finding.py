@@ -5,6 +5,7 @@ from contextlib import suppress
 from typing import NamedTuple
 
 from nearhit.cluster.handle import Cluster
+from nearhit.errors import NearhitError
 from nearhit.jobs.queue.room import solving_nodes
 from nearhit.jobs.records import JobRecords
 from nearhit.recon.command import aliases, conflicts, decisions
@@ -21,6 +22,7 @@ from nearhit.recon.queue.lost_runs import is_whole, saved_spec
 from nearhit.recon.upgrade import formats
 from nearhit.scans.volumes import staging
 from nearhit.scans.volumes.spec import VolumeSpec
+from nearhit.scans.volumes.target import is_whole as is_whole_volume
 from nearhit.state.errors import UnknownJob
 from nearhit.state.ledger import Ledger, list_jobs
 from nearhit.state.records import JobRecord
@@ -115,7 +117,8 @@ def _report_of(found: Found, job_records: JobRecords) -> RunReport | None:
     """That of a finished run, if its volumes are still as this command wants them."""
     record, spec = found.record, found.spec
     assert record
-    if found.superseded or not all(staging.is_published(v, record.run) for v in spec.gathered):
+    paths = (staging.published_path(volume, record.run) for volume in spec.gathered)
+    if found.superseded or not all(path and is_whole_volume(path) for path in paths):
         return None
     report = job_records.report(record, RunReport).peek()
     if not spec.out_on_nodes:
@@ -124,4 +127,23 @@ def _report_of(found: Found, job_records: JobRecords) -> RunReport | None:
     if report:
         report.volumes = list(map(found.disks.locate, report.volumes))
         report.doubts = {found.disks.locate(part): why for part, why in report.doubts.items()}
-    return None if report and found.disks.missing_parts(report.volumes) else report
+        if found.disks.missing_parts(report.volumes):
+            return None
+        if not spec.volumes[0].overwrite:
+            check_parts_in_reach(found.job, found.disks, report)
+        elif _out_of_reach(found.disks, report):
+            return None
+    return report
+
+
+def check_parts_in_reach(job: str, disks: Recall, report: RunReport) -> None:
+    """A node that has been retired has taken its part with it."""
+    if away := _out_of_reach(disks, report):
+        raise NearhitError(
+            f"job {job} has finished, but the node that holds its part {away[0]} doesn't answer. "
+            "Start that node and run the command again, or add --overwrite to make the volume anew"
+        )
+
+
+def _out_of_reach(disks: Recall, report: RunReport) -> list[str]:
+    return [part for part in report.volumes if part.partition(":")[0] not in disks.by_node]

@@ -21,7 +21,7 @@ from nearhit.jobs.queue.room import check_copies
 from nearhit.jobs.records import JobRecords, Orders, Settings, Watcher
 from nearhit.questions import together
 from nearhit.recon.command import conflicts
-from nearhit.recon.command.finding import Found
+from nearhit.recon.command.finding import Found, check_parts_in_reach
 from nearhit.recon.command.late_disks import LateDisks
 from nearhit.recon.command.serving import Relay
 from nearhit.recon.job.findings import Alias, Findings, prepared_job
@@ -278,8 +278,8 @@ class Run:
                 )
 
     def _check_parts(self, report: RunReport) -> None:
-        """A job that this command joined may have finished long before, with the registry down."""
-        if self.spec.out_on_nodes and self._resumed:
+        """The job may have finished long before, while the registry or this command was away."""
+        if self.spec.out_on_nodes:
             up = [node for node in self._cluster.roster.view.in_order if node.up]
             disks = Recall(self._cluster, self.job, [node for node in up if not node.cache_only])
             if gone := disks.missing_parts(report.volumes):
@@ -287,6 +287,7 @@ class Run:
                     f"job {self.job} has finished, but its part {gone[0]} has been moved or "
                     "deleted since. Run the command again to make the volume anew"
                 )
+            check_parts_in_reach(self.job, disks, report)
 
     def _record_done(self, report: RunReport, epoch: int) -> None:
         """For a leader that could not write to the registry, most likely on a full disk.

@@ -32,8 +32,7 @@ from nearhit.scans.from_arrays import lasting_name
 from nearhit.scans.scan import Scan
 from nearhit.scans.source import ScanSource
 from nearhit.scans.volumes.reading import Volume
-from nearhit.scans.volumes.spec import STORAGE, storage_of
-from nearhit.scans.volumes.staging import in_place_of_the_present
+from nearhit.scans.volumes.spec import STORAGE, Present, storage_of
 from nearhit.state.errors import UnknownJob
 from nearhit.state.ledger import Ledger, job_of
 from nearhit.state.records import JobRecord
@@ -96,7 +95,10 @@ class Asked:
         options: Options,
         identity: Identity,
         initial: Initial | None = None,
+        present: Mapping[str, Present] | None = None,
     ) -> None:
+        """`present` has the volumes that `--overwrite` was given for."""
+        self._present = present or {}
         self._cluster, self._registry, self._initial = cluster, cluster.registry, initial
         self.scan, self._options, self._identity = scan, options, identity
         self._stamp, self._home = ScanStamp(scan).text, str(cluster.folder or "")
@@ -155,7 +157,9 @@ class Asked:
             labels |= {_DATES: _flat_dates(self.scan)} if is_dated else {}
             volume = replace(volume, pixel_size=self.scan.pixel_size, parameters=labels | size)
             volume = replace(volume, path=path, format=kind, overwrite=self._options.overwrite)
-            volumes.append(volume if spec.out_on_nodes else in_place_of_the_present(volume))
+            volumes.append(
+                volume if spec.out_on_nodes else volume.in_place_of(self._present.get(path))
+            )
         spec = replace(spec, source=source, scan_stamp=self._stamp, identity=self._identity)
         spec = replace(spec, change_times=self._change_times)
         spec = replace(spec, home=self._home, decoding=self.scan.decoding_bytes)

@@ -47,6 +47,8 @@ class Relay(Answerer[RunReport]):
         """A node that has given up on a request sends it again, perhaps while it is served."""
         self._writers: dict[tuple[str, str, int], writing.Writer] = {}
         self._blocks: set[tuple[object, ...]] = set()
+        self._checked: set[tuple[str, str, int]] = set()
+        """The drafts that this command has made, or read through."""
 
     def error_of(self, registry: Registry, run: str) -> NearhitError | None:
         questions = Findings(registry, run).questions.get()
@@ -76,6 +78,7 @@ class Relay(Answerer[RunReport]):
                 with self._naming, staging.explained((own := self._own(draft)).spec):
                     solve = solve and f"{solve} of {version('nearhit')}"
                     is_due = staging.begin(own, self._placed(wanted), solve=solve)
+                    self._checked.add(_key(draft))
                     return msgspec.msgpack.encode(own.committed() if is_due else None)
             case asked.CheckDraft(draft):
                 with staging.explained(draft.spec):
@@ -91,8 +94,19 @@ class Relay(Answerer[RunReport]):
                     writer.commit(cuts)
             case asked.Finish(draft, is_doubtful):
                 with self._naming:
+                    self._check_inherited(draft)
                     return writing.finish(self._own(draft), is_doubtful).encode()
         return super()._serve(request, payload)
+
+    def _check_inherited(self, draft: Draft) -> None:
+        """An earlier command may have written its rows, and then lost its machine."""
+        own = self._own(draft)
+        is_sound = _key(draft) in self._checked or staging.is_undamaged(own)
+        if not (is_sound or staging.is_published(own.spec, own.run)):
+            raise NearhitError(
+                f"the unfinished volume {own.volume} was damaged or removed while the job had no "
+                "command; run the command again to write it anew"
+            )
 
     @property
     def _files(self) -> ServedScan:
@@ -115,6 +129,7 @@ class Relay(Answerer[RunReport]):
         if not (own := self._outputs.get(volume.path)):
             raise NearhitError(f"the command was not asked to write {volume.path}")
         volume = replace(volume, overwrite=own.overwrite, replaces=own.replaces)
+        volume = replace(volume, replaces_doubtful=own.replaces_doubtful)
         return replace(volume, path=own.path, format=own.format)
 
     def _writer(self, draft: Draft) -> writing.Writer:

@@ -1,6 +1,7 @@
 """The report of a finished job whose own was lost."""
 
 import dataclasses
+from pathlib import Path
 from typing import cast
 
 from msgspec.structs import replace
@@ -8,7 +9,7 @@ from msgspec.structs import replace
 from nearhit.recon.job.prepared import PreparedJob
 from nearhit.recon.job.run_report import RunReport
 from nearhit.scans.volumes import staging
-from nearhit.scans.volumes.reading import open_volume
+from nearhit.scans.volumes.reading import read_description
 from nearhit.state.records import JobRecord
 
 
@@ -19,8 +20,7 @@ def report_without_figures(job: str, prepared: PreparedJob, record: JobRecord) -
         for volume in prepared.spec.volumes
     ]
     doubted = set(paths) - {volume.path for volume in prepared.spec.volumes}
-    with open_volume(paths[0]) as volume:
-        parameters = dict(volume.parameters)
+    parameters = read_description(Path(paths[0])).get("parameters", {})
     prepared = dataclasses.replace(prepared, length=cast(int, parameters.get("iterations")))
     return replace(report_of_paths(job, prepared, record, paths, doubted), parameters=parameters)
 

@@ -7,9 +7,9 @@ compares the notes with the job's record, also after it has been down or has hun
 """
 
 import fcntl
-import shutil
+import re
 import time
-from collections.abc import Iterator
+from collections.abc import Iterator, Set
 from contextlib import contextmanager, suppress
 from pathlib import Path
 
@@ -20,6 +20,10 @@ from nearhit import waits
 from nearhit.clock import awake
 from nearhit.cluster.disk.files import create_once, draft, make_folder, sync_folder
 from nearhit.cluster.registry.base import Registry
+from nearhit.jobs.records import JobRecords
+from nearhit.recon.job.run_report import RunReport
+from nearhit.scans.volumes import draft_files
+from nearhit.scans.volumes.spec import doubtful_name
 from nearhit.state.disks.holdings import PART_NOTES, VOLUMES
 from nearhit.state.disks.protocol import Holdings
 from nearhit.state.errors import DiskFailed, Fenced
@@ -45,14 +49,22 @@ class _Note(msgspec.Struct, frozen=True):
     """As they have it. A later command may ask for another."""
     was_done: bool = False
     """Whether the registry has said that their epoch finished the job."""
+    iterations: int = 0
+    """As they are labelled. A job's length can change while it runs."""
+
+
+def _notes_on(disks: dict[str, Holdings], run: str, epoch: int) -> Iterator[_Note]:
+    stored = (each for held in disks.values() for each in held.part_notes)
+    notes = (msgspec.json.decode(each, type=_Note) for each in stored)
+    return (note for note in notes if (note.run, note.epoch) == (run, epoch))
 
 
 def were_done(disks: dict[str, Holdings], run: str, epoch: int, pixel_size: float | None) -> bool:
-    stored = (each for held in disks.values() for each in held.part_notes)
-    notes = (msgspec.json.decode(each, type=_Note) for each in stored)
-    return any(
-        n.was_done and (n.run, n.epoch, n.pixel_size) == (run, epoch, pixel_size) for n in notes
-    )
+    return any(n.was_done and n.pixel_size == pixel_size for n in _notes_on(disks, run, epoch))
+
+
+def iterations_of(disks: dict[str, Holdings], run: str, epoch: int) -> int | None:
+    return max((note.iterations for note in _notes_on(disks, run, epoch)), default=0) or None
 
 
 def of_whole_volume(disks: dict[str, Holdings], run: str, epoch: int) -> list[str]:
@@ -97,6 +109,7 @@ class Parts:
         names: list[str],
         rows: tuple[int, int] = (0, 0),
         pixel_size: float | None = None,
+        iterations: int = 0,
     ) -> Iterator[None]:
         """For the block in which this epoch's drafts take these names."""
         with self._locked():
@@ -104,7 +117,8 @@ class Parts:
             create_once(path, msgspec.json.encode(note))
             yield
             with suppress(OSError):  # only a restored registry needs it
-                self._rewrite(path, replace(note, rows=rows, pixel_size=pixel_size))
+                labelled = replace(note, rows=rows, pixel_size=pixel_size, iterations=iterations)
+                self._rewrite(path, labelled)
             self._delete(self._draft_note(run, epoch))
 
     def keep(self, run: str, epoch: int, report: bytes) -> None:
@@ -136,10 +150,12 @@ class Parts:
             record = Ledger(registry, job := job_of(note.run)).read()
             may_delete = may_delete_parts if note.whole else may_delete_drafts
             is_kept = note.kept and record and record.run == note.run
-            if may_delete(note.run, note.epoch, record) and not is_kept:
+            if record and may_delete(note.run, note.epoch, record) and not is_kept:
+                if spared := _outlasting_a_doubt(registry, note, record):
+                    self._judged.add(path)
                 with self._locked():
                     if self._read().get(path) == note:  # or it is kept by now
-                        self._delete(path)
+                        self._delete(path, spared)
             elif not record and not any(self.folder(job).glob("*")):
                 path.unlink(missing_ok=True)  # the user has taken the parts away
             elif not record or record.status != "running":
@@ -156,7 +172,7 @@ class Parts:
     def _draft_note(self, run: str, epoch: int) -> Path:
         return self._notes / f"{run}.{epoch}.drafts.json"
 
-    def _delete(self, path: Path) -> None:
+    def _delete(self, path: Path, spared: Set[str] = frozenset()) -> None:
         """A note and what it names, but no name or draft that another note still claims."""
         from nearhit.scans.volumes.staging import abandon_all  # large, and seldom needed
 
@@ -167,9 +183,10 @@ class Parts:
         others = [other for other in notes.values() if job_of(other.run) == job]
         if not any(other.run == note.run and not other.whole for other in others):
             abandon_all(self.folder(job), note.run)
-        for name in set(note.names).difference(*(other.names for other in others)):
-            shutil.rmtree(part := self.folder(job) / name, ignore_errors=True)
-            part.unlink(missing_ok=True)
+        for name in set(note.names).difference(spared, *(other.names for other in others)):
+            draft_files.delete(self.folder(job), self.folder(job) / name)
+        if spared:
+            return
         if not others:
             with suppress(OSError):
                 self.folder(job).rmdir()
@@ -195,6 +212,19 @@ class Parts:
                     )
                 time.sleep(0.01)
             yield
+
+
+def _outlasting_a_doubt(registry: Registry, note: _Note, record: JobRecord) -> set[str]:
+    """The names of an earlier run's parts whose successors are doubtful."""
+    if note.run == record.run or not note.names:
+        return set()
+    report = JobRecords(registry, job_of(record.run)).report(record, RunReport).peek()
+    doubted = {_whole_name(part) for part in (report.doubts if report else ())}
+    return {name for name in note.names if doubtful_name(Path(_whole_name(name))) in doubted}
+
+
+def _whole_name(part: str) -> str:
+    return re.sub(r"_y\d{5,}(?=(\.[^.]*)?$)", "", Path(part).name)
 
 
 def _try_locking(file: int) -> bool:

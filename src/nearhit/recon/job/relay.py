@@ -4,7 +4,6 @@ A node sends its rows to the command if it shares no file system with it, or may
 """
 
 import math
-import shutil
 from collections.abc import Callable, Sequence
 from contextlib import suppress
 
@@ -132,7 +131,7 @@ class Files(Link):
                 is_due = staging.begin(draft, wanted)
                 if not (is_due and self._commands_lack(draft)):
                     return [] if is_due else None
-                shutil.rmtree(draft.folder, ignore_errors=True)
+                staging.delete(draft)
         answer = self.commands.ask(asked.Begin(draft, wanted, solve)).content
         self.is_relayed = True
         return msgspec.msgpack.decode(answer, type=asked.Committed)  # type: ignore[no-any-return]

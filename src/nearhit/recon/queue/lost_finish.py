@@ -1,5 +1,6 @@
 """Recording again the end of a job, which a restored registry has lost."""
 
+from dataclasses import replace
 from pathlib import Path
 
 from nearhit.cluster.handle import Cluster
@@ -91,4 +92,5 @@ def _from_parts(
         return None
     stems = {bare_name(Path(volume.path)) for volume in prepared.spec.volumes}
     doubted = {path for path in paths if bare_name(Path(path)).rpartition("_y")[0] not in stems}
+    prepared = replace(prepared, length=parts.iterations_of(disks.by_node, record.run, epoch))
     return report_of_paths(job_of(record.run), prepared, record, paths, doubted)

@@ -31,9 +31,9 @@ from nearhit.recon.worker import kept_parts
 from nearhit.recon.worker.misfit import Measured
 from nearhit.scans.volumes import staging, writing
 from nearhit.scans.volumes.coding import Coding
-from nearhit.scans.volumes.spec import VolumeSpec, tagged
+from nearhit.scans.volumes.spec import VolumeSpec, doubtful_name, is_doubtful_name, tagged
 from nearhit.scans.volumes.staging import Draft
-from nearhit.scans.volumes.target import doubtful_name, is_doubtful_name
+from nearhit.scans.volumes.target import check_replaceable
 from nearhit.spans import length
 from nearhit.state.errors import DiskFailed
 from nearhit.state.ledger import job_of
@@ -205,8 +205,9 @@ def _write_parts(
         here.declare(like.run, like.epoch)
     for volume, rows in zip(volumes, mine, strict=True):
         part = _part(volume, place, here.folder(job_of(like.run)), like.run)
-        if os.path.lexists(part.path) and not part.overwrite:
-            staging.check(part)  # it refuses, and another team would be no remedy
+        if os.path.lexists(part.path):  # if that is refused, another team would be no remedy
+            with staging.explained(part):
+                check_replaceable(part)
         with _on_own_disk():
             staging.prepare(part, like.run)
             staging.check(part)
@@ -233,8 +234,8 @@ def _name_parts(node: Member, drafts: list[Draft], all_rows: int) -> None:
     if drafts:
         first, names = drafts[0], [Path(draft.spec.path).name for draft in drafts]
         rows = first.spec.shape[1], all_rows
-        here = Parts(node.data_dir)
-        naming = here.naming(first.run, first.epoch, names, rows, first.spec.pixel_size)
+        here, size, labels = Parts(node.data_dir), first.spec.pixel_size, first.spec.parameters
+        naming = here.naming(first.run, first.epoch, names, rows, size, labels.get("iterations", 0))
         with staging.explained(first.spec), naming:
             for draft in drafts:
                 staging.publish(draft)

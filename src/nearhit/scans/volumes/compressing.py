@@ -27,14 +27,17 @@ def compress(spec: VolumeSpec, plain: Path, offset: int, copy: Path, run: str) -
     def write(place: tuple[int, int]) -> None:
         source, target = (formats.slice_file(each, "zarr", *place) for each in (plain, copy))
         coder = zstandard.ZstdCompressor(1, write_checksum=True)
-        with source.open("rb") as voxels, target.open("wb") as chunk:
+        target.unlink()
+        with source.open("rb") as voxels, target.open("xb") as chunk:
             coder.copy_stream(voxels, chunk, os.fstat(voxels.fileno()).st_size)
 
     formats.create_empty(spec, copy, run)
     for level, (depth, _, _) in enumerate(pyramid.shapes(spec.shape)):
         in_threads(write, list(product(range(depth), [level])))
         array = copy / f"{level}/.zarray"
-        array.write_text(json.dumps(json.loads(array.read_bytes()) | {"compressor": _ZSTD}))
+        layout = json.loads(array.read_bytes()) | {"compressor": _ZSTD}
+        array.unlink()
+        formats.write_json(array, layout)
 
 
 @waits.on(waits.VOLUME)

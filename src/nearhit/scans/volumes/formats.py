@@ -6,7 +6,6 @@ plain `pwrite`, and none needs a lock or the format's library.
 
 import json
 import math
-import os
 from collections.abc import Iterator
 from contextlib import contextmanager
 from pathlib import Path
@@ -29,11 +28,25 @@ def slice_file(volume: Path, format: SaveFormat, z: int, level: int = 0) -> Path
     return volume / (f"recon_{z:05d}.tiff" if format == "tiff" else f"{level}/{z}/0/0")
 
 
+def levels_of(spec: VolumeSpec) -> list[pyramid.Shape]:
+    return pyramid.shapes(spec.shape) if spec.format == "zarr" else [spec.shape]
+
+
+def slice_place(
+    spec: VolumeSpec, volume: Path, offset: int, level: int, z: int
+) -> tuple[Path, int]:
+    """The file that holds a slice, and the offset of its first voxel."""
+    if spec.format == "h5":
+        return volume, offset + z * spec.voxel_bytes * math.prod(spec.shape[1:])
+    return slice_file(volume, spec.format, z, level), offset
+
+
 @waits.on(waits.VOLUME)
 def create_empty(spec: VolumeSpec, volume: Path, run: str = "") -> int:
     """Make the volume's files, and return the offset in each at which its voxels start.
 
     `run` is stored too, so that a job can tell whether a volume is the one that it was making.
+    Every file is a new one, so a link in its place is an error.
     """
     return {"h5": _hdf5, "tiff": _tiff, "zarr": _zarr}[spec.format](spec, volume, run)
 
@@ -47,8 +60,9 @@ def _description(spec: VolumeSpec) -> dict[str, object]:
     return {"values": VOXEL_VALUES, "pixel_size_um": spec.pixel_size, "parameters": parameters}
 
 
-def _write_json(path: Path, content: object) -> None:
-    path.write_text(json.dumps(content, indent=2), encoding="utf-8")
+def write_json(path: Path, content: object) -> None:
+    with path.open("x", encoding="utf-8") as file:
+        file.write(json.dumps(content, indent=2))
 
 
 @contextmanager
@@ -57,7 +71,7 @@ def new_hdf5(spec: VolumeSpec, volume: Path, run: str, **layout: Any) -> Iterato
     import h5py
 
     aligned = {"alignment_threshold": 1 << 16, "alignment_interval": 4096}
-    with h5py.File(volume, "w", locking=False, **({} if "chunks" in layout else aligned)) as file:
+    with h5py.File(volume, "x", locking=False, **({} if "chunks" in layout else aligned)) as file:
         file["implements"] = "exchange:process"
         file["process/parameters"] = msgspec.json.encode(spec.parameters).decode()
         file["process"].attrs["run"] = run
@@ -84,7 +98,7 @@ def _tiff(spec: VolumeSpec, volume: Path, run: str) -> int:
     import tifffile
 
     volume.mkdir()
-    _write_json(volume / PARAMETERS_FILE, _description(spec) | {"run": run})
+    write_json(volume / PARAMETERS_FILE, _description(spec) | {"run": run})
     first, size = slice_file(volume, "tiff", 0), spec.pixel_size
     metadata: dict[str, object] = {"Info": json.dumps(_description(spec))}
     if size:
@@ -98,6 +112,7 @@ def _tiff(spec: VolumeSpec, volume: Path, run: str) -> int:
         }
     placed = tifffile.imwrite(
         first,
+        mode="x",
         shape=spec.shape[1:],
         dtype=coding.dtype,
         imagej=spec.dtype != "float16",  # its format has no such type
@@ -128,9 +143,9 @@ def _zarr(spec: VolumeSpec, volume: Path, run: str) -> int:
         "datasets": [_zarr_level(level, spec.pixel_size or 1.0) for level in range(len(shapes))],
         "type": "mean",
     }
-    _write_json(volume / ".zgroup", {"zarr_format": 2})
+    write_json(volume / ".zgroup", {"zarr_format": 2})
     described = _description(spec) | {"run": run}
-    _write_json(volume / ".zattrs", {"multiscales": [image], "nearhit": described})
+    write_json(volume / ".zattrs", {"multiscales": [image], "nearhit": described})
     plain: dict[str, object] = {"compressor": None, "filters": None, "fill_value": 0, "order": "C"}
     plain["dtype"] = (coding := coding_of(spec)).dtype.str
     for level, shape in enumerate(shapes):
@@ -142,8 +157,8 @@ def _zarr(spec: VolumeSpec, volume: Path, run: str) -> int:
             _write_sparse(chunk, b"", spec.voxel_bytes * math.prod(shape[1:]))
         array = {"zarr_format": 2, "shape": shape, "chunks": (1, *shape[1:])}
         if coding.labels:
-            _write_json(volume / f"{level}/.zattrs", coding.labels)
-        _write_json(volume / f"{level}/.zarray", array | plain | {"dimension_separator": "/"})
+            write_json(volume / f"{level}/.zattrs", coding.labels)
+        write_json(volume / f"{level}/.zarray", array | plain | {"dimension_separator": "/"})
     return 0
 
 
@@ -157,5 +172,6 @@ def _zarr_level(level: int, pixel_size: float) -> dict[str, object]:
 
 
 def _write_sparse(path: Path, header: bytes, length: int) -> None:
-    path.write_bytes(header)
-    os.truncate(path, len(header) + length)
+    with path.open("xb") as file:
+        file.write(header)
+        file.truncate(len(header) + length)

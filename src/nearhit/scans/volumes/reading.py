@@ -90,21 +90,46 @@ def open_volume(path: str | Path) -> Volume:
         return volume
 
 
+@waits.on(waits.VOLUME)
+def read_description(path: Path) -> dict[str, Any]:
+    """A volume's `run`, `parameters` and `pixel_size_um`, or nothing if they can't be read.
+
+    It works for one that has lost slices, and for one that a program has open for writing.
+    """
+    import h5py
+
+    with suppress(OSError, ValueError, KeyError, TypeError, NearhitError):
+        if path.is_file():
+            with path.open("rb") as opened, h5py.File(opened, "r") as file:
+                return _described_dataset(file, path)[1]
+        if (path / ".zattrs").is_file():
+            return dict(json.loads((path / ".zattrs").read_bytes())["nearhit"])
+        if (path / PARAMETERS_FILE).is_file():
+            return dict(json.loads((path / PARAMETERS_FILE).read_bytes()))
+    return {}
+
+
 def _open_hdf5(path: Path, files: ExitStack) -> tuple[Stack, dict[str, Any]]:
     from nearhit.scans.read import hdf5
     from nearhit.scans.read.hdf5_stack import Hdf5Stack
 
-    file = files.enter_context(hdf5.open_file(path))
+    dataset, description = _described_dataset(files.enter_context(hdf5.open_file(path)), path)
+    return Hdf5Stack(dataset), description | {"coding": dataset.attrs}
+
+
+def _described_dataset(file: Any, path: Path) -> tuple[Any, dict[str, Any]]:
+    from nearhit.scans.read import hdf5
+
     dataset = hdf5.find(file, DATASET)
     if dataset is None:
         raise NearhitError(f"{path} holds no volume at {DATASET}")
-    description: dict[str, Any] = {"coding": dataset.attrs}
+    description: dict[str, Any] = {}
     if "element_size_um" in dataset.attrs:
         description["pixel_size_um"] = float(np.ravel(dataset.attrs["element_size_um"])[-1])
     if (parameters := hdf5.find(file, "/process/parameters")) is not None:
         description["parameters"] = json.loads(parameters[()])
         description["run"] = parameters.parent.attrs.get("run")
-    return Hdf5Stack(dataset), description
+    return dataset, description
 
 
 def _open_tiff(path: Path) -> tuple[Stack, dict[str, Any]]:

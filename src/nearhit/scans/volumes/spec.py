@@ -1,9 +1,10 @@
 """What describes an output volume. Light to import."""
 
 import math
+import re
 from collections.abc import Mapping
 from pathlib import Path
-from typing import Any, Literal
+from typing import Any, Literal, NamedTuple
 
 import msgspec
 
@@ -16,10 +17,17 @@ STORAGE: dict[str, object] = {"dtype": "float32", "compress": False}
 
 SUFFIXES: dict[str, SaveFormat] = {".zarr": "zarr", ".tif": "tiff", ".tiff": "tiff"}
 SUFFIXES |= dict.fromkeys((".h5", ".hdf5", ".hdf", ".nxs"), "h5")
-
+_LONGEST_STEM = 230  # bytes, which leaves room for a mark and a suffix
 
 ITERATED_AGAIN = "iterated_again"
 """A label that names the run, if its earlier release's iterations were given up."""
+
+
+class Present(NamedTuple):
+    """The volumes that an output had when `--overwrite` was given, each as its run."""
+
+    named: str = ""
+    doubtful: tuple[str, ...] = ()
 
 
 class VolumeSpec(msgspec.Struct, frozen=True):
@@ -35,6 +43,15 @@ class VolumeSpec(msgspec.Struct, frozen=True):
     """The range of slices that is written, if not all. The others are zero."""
     replaces: str | None = None
     """The run whose volume `overwrite` was given for; empty if there was none. None allows any."""
+    replaces_doubtful: tuple[str, ...] = ()
+    """The same for the doubtful volumes of this name."""
+
+    def in_place_of(self, present: Present | None) -> "VolumeSpec":
+        """It overwrites only these volumes, and without them none."""
+        named, doubtful = present or Present()
+        return msgspec.structs.replace(
+            self, overwrite=present is not None, replaces=named, replaces_doubtful=doubtful
+        )
 
     @property
     def dtype(self) -> str:
@@ -79,6 +96,18 @@ def tagged(path: Path, tag: str) -> Path:
     """With `tag` at the end of its bare name."""
     name = bare_name(path)
     return path.with_name(name + tag + path.name.removeprefix(name))
+
+
+def doubtful_name(path: Path, number: int = 1) -> str:
+    """`NAME.doubtful.h5` for `NAME.h5`, and then `NAME.doubtful-2.h5`."""
+    suffix = path.name.removeprefix(bare_name(path))
+    stem = bare_name(path).encode()[:_LONGEST_STEM].decode(errors="ignore")
+    mark = "doubtful" if number == 1 else f"doubtful-{number}"
+    return str(path.parent / f"{stem}.{mark}{suffix}")
+
+
+def is_doubtful_name(path: str) -> bool:
+    return bool(re.search(r"\.doubtful(-\d+)?(\.\w+)?$", path))
 
 
 def format_for(path: str, asked: SaveFormat | None = None) -> SaveFormat:

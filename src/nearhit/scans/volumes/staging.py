@@ -6,38 +6,48 @@ The command makes `RUN`, and each epoch makes a volume of its own in it. An epoc
 wakes later can therefore write only to files that the next one has deleted. It can't make new ones
 once `RUN` is gone, and it can't publish: the next epoch first moves its volume away, and only one
 of those two renames succeeds. An epoch that has the very same voxels renames the whole draft to be
-its own instead, which fences the earlier one as well, and keeps the rows that are on the disk.
+its own instead, which fences the earlier one as well, and keeps its rows if they are undamaged.
 """
 
 import errno
 import glob
 import os
+import random
 import shutil
 import tempfile
+import time
 from collections.abc import Iterable, Iterator
 from contextlib import contextmanager, suppress
 from itertools import chain
 from pathlib import Path
-from typing import NamedTuple
 
 import msgspec
 import xxhash
 
-from nearhit import outputs, waits
-from nearhit.cluster.disk import nfs
+from nearhit import outputs, ownership, waits
+from nearhit.cluster.disk import files, nfs
 from nearhit.cluster.disk.files import make_folder, sync_folder
 from nearhit.errors import NearhitError
 from nearhit.scans.frames import in_threads
-from nearhit.scans.volumes import compressing, pyramid
-from nearhit.scans.volumes.formats import create_empty
-from nearhit.scans.volumes.reading import open_volume
-from nearhit.scans.volumes.spec import ITERATED_AGAIN, VolumeSpec, storage_of
-from nearhit.scans.volumes.target import check_replaceable, doubtful_places, swap, target_of
+from nearhit.scans.volumes import claims, compressing, draft_files
+from nearhit.scans.volumes.checksums import Checksum, StoredVolume
+from nearhit.scans.volumes.draft_files import COMPRESSED, VOLUME
+from nearhit.scans.volumes.formats import create_empty, levels_of
+from nearhit.scans.volumes.reading import read_description
+from nearhit.scans.volumes.spec import VolumeSpec
+from nearhit.scans.volumes.target import (
+    Origin,
+    check_replaceable,
+    doubtful_place,
+    doubtful_places,
+    target_of,
+)
 
 _SPARE_BYTES = 1 << 20
 _FORBIDDEN = (errno.EACCES, errno.EPERM, errno.EROFS)
-_VOLUME, _COMPRESSED, _CLAIMED, _LAYOUT = "volume", "compressed", "claimed", "layout"
-_BEFORE_RUNS = (_VOLUME, "written", "offset")
+_LAYOUT = "layout"
+_RETRY_SECONDS = 0.2
+_BEFORE_RUNS = (VOLUME, "written", "offset")
 """The draft of an early release, which had no folder for each run."""
 
 
@@ -52,8 +62,8 @@ class Layout(msgspec.Struct, frozen=True):
     offset: int
     solve: str = ""
     """Equal for two epochs of a run only if their voxels are. Empty if that is unknown."""
-    size: int = 0
-    """The bytes of all of the volume's files, which no write changes."""
+    frame: str = ""
+    """With a `solve`, the digest of all but the voxels. Its rows are committed with checksums."""
 
 
 @waits.on(waits.VOLUME)
@@ -65,22 +75,31 @@ class Draft(msgspec.Struct, frozen=True):
     epoch: int
 
     @property
+    def root(self) -> Path:
+        """The output's own folder."""
+        return _stage(self.spec).parent
+
+    @property
     def folder(self) -> Path:
         return _stage(self.spec) / self.run / str(self.epoch)
 
     @property
     def volume(self) -> Path:
-        return self.folder / _VOLUME
+        return self.folder / VOLUME
 
     @property
     def finished(self) -> Path:
         """What is published, once it is complete."""
-        return self.folder / _COMPRESSED if self.spec.is_compressed else self.volume
+        return self.folder / COMPRESSED if self.spec.is_compressed else self.volume
 
     @property
     def written(self) -> Path:
-        """A folder with an empty file `START-STOP` for each range of rows that is on disk."""
+        """A folder with a file `START-STOP` for each range of rows that is on disk."""
         return self.folder / "written"
+
+    def commit(self, start: int, stop: int, checksums: list[Checksum]) -> None:
+        with files.draft(self.folder, msgspec.msgpack.encode(checksums), durable=False) as marker:
+            marker.rename(self.written / f"{start}-{stop}")
 
     def committed(self) -> list[tuple[int, int]]:
         """The ranges of rows that are on disk."""
@@ -119,12 +138,12 @@ def check(spec: VolumeSpec, inputs: Iterable[str] = ()) -> None:
         for name in inputs:
             if Path(name).resolve().is_relative_to(target.resolve()):
                 raise NearhitError(f"the output {target} would replace the input {name}")
-        check_replaceable(_over_what_it_gave_up(spec))
+        _check_owners(spec)
+        check_replaceable(spec)
         _check_not_doubted_before(spec)
         with tempfile.TemporaryFile(dir=target.parent) as probe:
             probe.write(b"probe")
-        levels = pyramid.shapes(spec.shape) if spec.format == "zarr" else [spec.shape]
-        needed = sum(msgspec.structs.replace(spec, shape=each).disk_bytes for each in levels)
+        needed = sum(msgspec.structs.replace(spec, shape=at).disk_bytes for at in levels_of(spec))
         needed += _SPARE_BYTES
         held = _bytes_in(_stage(spec))
         free = shutil.disk_usage(target.parent).free
@@ -134,11 +153,16 @@ def check(spec: VolumeSpec, inputs: Iterable[str] = ()) -> None:
         )
 
 
+def _check_owners(spec: VolumeSpec) -> None:
+    outputs.refuse_planted_link(Path(spec.path))
+    ownership.check_folder(_stage(spec), "have it removed, or choose another --out")
+
+
 def _check_not_doubted_before(spec: VolumeSpec) -> None:
     """Or a scheduler that retries failed commands would make the same volume again and again."""
     job = spec.parameters.get("job")
     for place in doubtful_places(spec) if job and not spec.overwrite else ():
-        if _labels(place.path).run.startswith(f"{job}."):
+        if Origin.at(place.path).run.startswith(f"{job}."):
             raise NearhitError(
                 f"{place.path} already holds this job's volume, which a check doubted; change the "
                 "options as that run advised, or pass --overwrite to solve it again"
@@ -151,7 +175,7 @@ def _bytes_in(stage: Path) -> int:
     for folder, _, names in os.walk(stage):
         for name in names:
             with suppress(FileNotFoundError):
-                total += Path(folder, name).stat().st_blocks * 512
+                total += Path(folder, name).lstat().st_blocks * 512
     return total
 
 
@@ -164,7 +188,13 @@ def folder_of(spec: VolumeSpec, run: str) -> Path:
 def prepare(spec: VolumeSpec, run: str) -> None:
     """Let this run's epochs make drafts. Another run's may be in use, on another cluster."""
     with explained(spec):
-        make_folder(folder_of(spec, run))
+        outputs.refuse_planted_link(Path(spec.path))
+        files.make_folder((stage := _stage(spec)).parent)
+        stage.mkdir(ownership.FOLDER_MODE, exist_ok=True)
+        _check_owners(spec)
+        _refuse_links(stage.parent, stage)
+        sync_folder(stage.parent)
+        make_folder(stage / run)
 
 
 @waits.on(waits.VOLUME)
@@ -190,41 +220,16 @@ def is_published(spec: VolumeSpec, run: str) -> bool:
 def published_path(spec: VolumeSpec, run: str) -> str | None:
     """The name that this run has given the volume, if any. It may have failed just after."""
     nfs.refresh_way_to(target_of(spec))
-    places, labels = chain([spec], doubtful_places(spec)), spec.parameters
-    own = _Labels(run, spec.pixel_size, labels.get(ITERATED_AGAIN), storage_of(labels))
-    return next((place.path for place in places if _labels(place.path) == own), None)
+    places, own = chain([spec], doubtful_places(spec)), Origin.of(spec, run)
+    return next((place.path for place in places if Origin.at(place.path) == own), None)
 
 
 @waits.on(waits.VOLUME)
-def in_place_of_the_present(spec: VolumeSpec) -> VolumeSpec:
-    """`--overwrite` is for the volume that is there now, and not for one that comes later."""
-    return (
-        msgspec.structs.replace(spec, replaces=_labels(spec.path).run) if spec.overwrite else spec
-    )
-
-
-def _over_what_it_gave_up(spec: VolumeSpec) -> VolumeSpec:
-    """A sweep may have named some volumes before its iterations were found unsound."""
-    if run := spec.parameters.get(ITERATED_AGAIN):
-        there = _labels(spec.path)
-        if there.run == run and not there.iterated_again:
-            return msgspec.structs.replace(spec, overwrite=True)
-    return spec
-
-
-class _Labels(NamedTuple):
-    run: str = ""
-    pixel_size: float | None = None
-    iterated_again: str | None = None
-    storage: dict[str, object] | None = None
-
-
-def _labels(path: str) -> _Labels:
-    if os.path.isfile(path) or os.path.isdir(path):
-        with suppress(NearhitError), open_volume(path) as found:
-            again, storage = found.parameters.get(ITERATED_AGAIN), storage_of(found.parameters)
-            return _Labels(found.run or "", found.pixel_size, again, storage)
-    return _Labels()
+def next_epoch(spec: VolumeSpec, run: str) -> Draft:
+    """For a run whose epochs no registry counts."""
+    prepare(spec, run)
+    with explained(spec):
+        return Draft(spec, run, max(_epochs(Draft(spec, run, 0)).values(), default=0) + 1)
 
 
 @waits.on(waits.VOLUME)
@@ -236,26 +241,47 @@ def begin(draft: Draft, wanted: VolumeSpec, anew: bool = False, solve: str = "")
     """
     with explained(draft.spec):
         with suppress(FileNotFoundError):
+            _refuse_links(draft.root, draft.folder.parent)
             draft.folder.mkdir(exist_ok=True)
             for name, epoch in _epochs(draft).items():
                 if solve and epoch < draft.epoch:
                     _take_over(msgspec.structs.replace(draft, epoch=epoch), draft, wanted, solve)
                 if epoch < draft.epoch:
-                    _delete(draft.folder.with_name(name))
+                    draft_files.delete(draft.root, draft.folder.with_name(name))
+            claims.withdraw_all(draft.folder)
         if not anew and (path := published_path(draft.spec, draft.run)):
             _check_same_length(path, wanted)
             return False
         _check_current(draft)
+        if (draft.folder / _LAYOUT).exists() and not is_undamaged(draft):
+            delete(draft)
         if not (draft.folder / _LAYOUT).exists():
             _create(draft, wanted, solve)
     return True
 
 
+@waits.on(waits.VOLUME)
+def is_undamaged(draft: Draft) -> bool:
+    """Reads all the rows of a draft that has checksums. A compressed copy has none, and goes."""
+    with suppress(OSError, ValueError, msgspec.DecodeError):
+        if not (layout := draft.layout()).solve:
+            return True
+        claims.withdraw_all(draft.folder)
+        if (copy := draft.folder / COMPRESSED).exists():
+            draft_files.delete(draft.root, copy.rename(copy.with_name("unchecked")))
+        markers = (draft.written / f"{start}-{stop}" for start, stop in draft.committed())
+        read = (msgspec.msgpack.decode(each.read_bytes(), type=list[Checksum]) for each in markers)
+        stored = StoredVolume(layout.spec, draft.volume, layout.offset)
+        is_same = stored.holds(layout.frame, chain.from_iterable(read))
+        _sync_all(draft.volume)
+        return is_same
+    return False
+
+
 def _check_same_length(path: str, wanted: VolumeSpec) -> None:
     """A job can be steered while its registry doesn't know that it has named its volume."""
-    with open_volume(path) as there:
-        made, asked = (each.parameters.get("iterations") for each in (there, wanted))
-    if made != asked:
+    made = read_description(Path(path)).get("parameters", {}).get("iterations")
+    if made != (asked := wanted.parameters.get("iterations")):
         raise NearhitError(
             f"{path} already holds this job's volume of {made} iterations, from before its length "
             f"was changed. To get that of {asked}, move it away and run the command again"
@@ -263,23 +289,12 @@ def _check_same_length(path: str, wanted: VolumeSpec) -> None:
 
 
 def _take_over(earlier: Draft, draft: Draft, wanted: VolumeSpec, solve: str) -> None:
-    """Its epoch may be publishing it at this moment, so the volume is looked for afterwards.
-
-    One whose files were deleted or cut short meanwhile is made anew.
-    """
-    with suppress(OSError):
+    """Its epoch may be publishing it at this moment, so the volume is looked for afterwards."""
+    with suppress(OSError, msgspec.DecodeError):
+        _refuse_links(earlier.root, earlier.folder)
         if (layout := earlier.layout()).solve == solve and layout.spec == _as_stored(wanted):
             earlier.folder.rename(draft.folder)  # fails unless that is empty
-            is_unclaimed = draft.volume.exists() and not (draft.folder / _CLAIMED).exists()
-            if not is_unclaimed or _size_of(draft.volume) != layout.size:
-                _delete(draft.folder)
-                draft.folder.mkdir()
             sync_folder(draft.folder.parent)
-
-
-def _size_of(volume: Path) -> int:
-    files = (Path(folder, name) for folder, _, names in os.walk(volume) for name in names)
-    return sum(file.stat().st_size for file in (files if volume.is_dir() else [volume]))
 
 
 def _as_stored(spec: VolumeSpec) -> VolumeSpec:
@@ -289,17 +304,18 @@ def _as_stored(spec: VolumeSpec) -> VolumeSpec:
 def _create(draft: Draft, wanted: VolumeSpec, solve: str) -> None:
     """Made apart and renamed, since a command that pauses here may wake after another has begun."""
     (made := draft.folder.with_name(f"{draft.epoch}.{os.urandom(4).hex()}")).mkdir()
-    offset = create_empty(wanted, made / _VOLUME, draft.run)
-    layout = Layout(wanted, offset, solve, _size_of(made / _VOLUME))
-    (made / _LAYOUT).write_bytes(msgspec.json.encode(layout))
+    offset = create_empty(wanted, made / VOLUME, draft.run)
+    frame = solve and StoredVolume(wanted, made / VOLUME, offset).frame()
+    with (made / _LAYOUT).open("xb") as file:
+        file.write(msgspec.json.encode(Layout(wanted, offset, solve, frame)))
     (made / draft.written.name).mkdir()
-    in_threads(_sync, [made, *made.rglob("*")])
+    _sync_all(made)
     try:
         made.rename(draft.folder)  # fails unless that is empty
     except OSError:
         if not (draft.folder / _LAYOUT).exists():
             raise
-        shutil.rmtree(made, ignore_errors=True)  # the other has made the same
+        draft_files.delete(draft.root, made)  # the other has made the same
     sync_folder(made.parent)
 
 
@@ -307,9 +323,9 @@ def _create(draft: Draft, wanted: VolumeSpec, solve: str) -> None:
 def compress(draft: Draft) -> None:
     """Make the `finished` copy of a whole draft. It is made apart and renamed, like the draft."""
     if not draft.finished.exists():
-        layout, made = draft.layout(), draft.folder / f"{_COMPRESSED}.{os.urandom(4).hex()}"
+        layout, made = draft.layout(), draft.folder / f"{COMPRESSED}.{os.urandom(4).hex()}"
         compressing.compress(layout.spec, draft.volume, layout.offset, made, draft.run)
-        in_threads(_sync, [made, *made.rglob("*")])
+        _sync_all(made)
         if not draft.finished.exists():  # another command may have made the same
             made.rename(draft.finished)
 
@@ -317,43 +333,37 @@ def compress(draft: Draft) -> None:
 @waits.on(waits.VOLUME)
 def publish(draft: Draft, is_doubtful: bool = False) -> str:
     """Give a whole volume its name, or one that marks it as doubtful. Returns that path."""
-    spec = _doubtful_place(draft.spec) if is_doubtful else draft.spec
-    target = target_of(spec)
+    while True:
+        with suppress(claims.Overtaken):
+            return _try_publishing(draft, is_doubtful)
+        time.sleep(random.uniform(0, _RETRY_SECONDS))
+
+
+def _try_publishing(draft: Draft, is_doubtful: bool) -> str:
+    spec = doubtful_place(draft.spec) if is_doubtful else draft.spec
+    target, finished = Path(spec.path) if is_doubtful else target_of(spec), draft.finished
     _check_current(draft)
-    try:
-        check_replaceable(_over_what_it_gave_up(spec))
-        if not is_doubtful:
-            _check_none_came_meanwhile(draft)
-    except NearhitError as error:
-        raise NearhitError(f"{error} (the new volume is kept at {draft.finished})") from None
-    if draft.finished.is_dir() and os.path.lexists(target):
-        # Only one caller can claim it. A second swap would bring the old volume back.
-        swap(draft.finished.rename(draft.folder / _CLAIMED), target)
-    else:
-        draft.finished.rename(target)
+    claims.withdraw_all(finished.parent)
+    with claims.claimed(finished, target) as claim:
+        _check_current(draft)
+        # A claim that is withdrawn just after a swap brings the replaced volume here.
+        if claim.is_symlink() or Origin.at(claim) != Origin.of(spec, draft.run):
+            raise NearhitError(f"{finished} is no longer this job's volume; run the command again")
+        try:
+            is_taken = check_replaceable(spec, draft.run, target)
+        except NearhitError as error:
+            if is_doubtful and doubtful_place(draft.spec) != spec:
+                raise claims.Overtaken from None
+            raise NearhitError(f"{error} (the new volume is kept at {finished})") from None
+        claims.move(claim, target, is_taken)
     sync_folder(target.parent)
-    shutil.rmtree(draft.folder / _CLAIMED, ignore_errors=True)  # the old volume, by now
+    draft_files.delete(claim.parents[3], claim)
     return spec.path
 
 
-def _check_none_came_meanwhile(draft: Draft) -> None:
-    spec, job = draft.spec, draft.run.partition(".")[0]
-    there = "" if spec.replaces is None else _labels(spec.path).run
-    if there not in ("", spec.replaces) and there.partition(".")[0] != job:
-        raise NearhitError(
-            f"another job has written {spec.path} since this one was submitted; run the command "
-            "again to replace that too"
-        )
-
-
-def _doubtful_place(spec: VolumeSpec) -> VolumeSpec:
-    """Nothing stands in its way: it takes a free name, unless it may overwrite the first."""
-    places = list(doubtful_places(spec))
-    with suppress(NearhitError):
-        if not os.path.islink(places[0].path):
-            check_replaceable(places[0])
-            return places[0]
-    return places[-1]
+@waits.on(waits.VOLUME)
+def delete(draft: Draft) -> None:
+    draft_files.delete(draft.root, draft.folder)
 
 
 @waits.on(waits.VOLUME)
@@ -366,7 +376,7 @@ def abandon(spec: VolumeSpec, run: str | None = None) -> None:
 def empty(spec: VolumeSpec, run: str) -> None:
     """The same, but the run's folder stays."""
     for draft in list(folder_of(spec, run).glob("*")):
-        _delete(draft)
+        draft_files.delete(draft.parents[2], draft)
 
 
 @waits.on(waits.VOLUME)
@@ -378,7 +388,7 @@ def abandon_all(folder: Path, run: str) -> None:
 
 def _abandon(stage: Path, run: str | None) -> None:
     for path in [stage / name for name in (run, *_BEFORE_RUNS)] if run else [stage]:
-        _delete(path)
+        draft_files.delete(stage.parent, path)
     with suppress(OSError):
         stage.rmdir()
     nfs.announce(stage.parent)
@@ -394,26 +404,18 @@ def _epochs(draft: Draft) -> dict[str, int]:
 def _check_current(draft: Draft) -> None:
     if not draft.folder.exists():
         raise NearhitError(f"the unfinished volume {_stage(draft.spec)} has been removed")
+    _refuse_links(draft.root, draft.folder)
     if max(_epochs(draft).values()) > draft.epoch:
         raise NearhitError(f"a later epoch is writing {draft.spec.path}")
 
 
-def _delete(path: Path) -> None:
-    """Volumes are moved first, so that none is published half deleted."""
-    for folder, inner, files in os.walk(path):
-        if {_VOLUME, _CLAIMED} & {*inner, *files}:
-            inner.clear()
-            # In the order in which a volume has these names.
-            for pattern in _VOLUME, f"{_COMPRESSED}.*", _COMPRESSED, _CLAIMED:
-                for each in (
-                    Path(folder).glob(pattern) if "*" in pattern else [Path(folder, pattern)]
-                ):
-                    with suppress(OSError):
-                        moved = each.rename(Path(folder, f"deleted {each.name}"))
-                        os.truncate(moved, 0)  # a writer that hangs would keep its room on the disk
-    shutil.rmtree(path, ignore_errors=True)
-    with suppress(OSError):
-        path.unlink()
+def _refuse_links(root: Path, folder: Path) -> None:
+    with draft_files.opened(root, folder, os.O_PATH | os.O_DIRECTORY):
+        pass
+
+
+def _sync_all(path: Path) -> None:
+    in_threads(_sync, [path, *path.rglob("*")])
 
 
 @waits.on(waits.VOLUME)

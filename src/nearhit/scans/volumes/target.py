@@ -1,42 +1,38 @@
-"""The place that a volume is named for: what may lie there, and how the volume replaces it."""
+"""The place that a volume is named for: what lies there, and whether it may be replaced."""
 
+import fcntl
 import os
 import re
 from collections.abc import Iterator
 from contextlib import suppress
 from itertools import count
 from pathlib import Path
+from typing import NamedTuple
 
 import psutil
 from msgspec.structs import replace
 
-from nearhit import libc, outputs, waits
+from nearhit import outputs, waits
 from nearhit.cluster.disk import nfs
 from nearhit.errors import NearhitError
 from nearhit.scans.volumes.formats import PARAMETERS_FILE
-from nearhit.scans.volumes.spec import VolumeSpec, bare_name
+from nearhit.scans.volumes.reading import open_volume, read_description
+from nearhit.scans.volumes.spec import (
+    ITERATED_AGAIN,
+    Present,
+    VolumeSpec,
+    doubtful_name,
+    storage_of,
+)
 
 _REPLACEABLE = re.compile(r"recon_[0-9]+\.tiff|\.z(group|attrs|metadata)|\.DS_Store|\.(_|nfs).*")
 """In a volume's folder: its own files, and the litter of file browsers and of NFS."""
-_LONGEST_STEM = 230  # bytes, which leaves room for a mark and a suffix
 
 
 @waits.on(waits.VOLUME)
 def target_of(spec: VolumeSpec) -> Path:
     """A link stays, and the volume goes where it leads."""
     return Path(os.path.realpath(spec.path) if os.path.islink(spec.path) else spec.path)
-
-
-def doubtful_name(path: Path, number: int = 1) -> str:
-    """`NAME.doubtful.h5` for `NAME.h5`, and then `NAME.doubtful-2.h5`."""
-    suffix = path.name.removeprefix(bare_name(path))
-    stem = bare_name(path).encode()[:_LONGEST_STEM].decode(errors="ignore")
-    mark = "doubtful" if number == 1 else f"doubtful-{number}"
-    return str(path.parent / f"{stem}.{mark}{suffix}")
-
-
-def is_doubtful_name(path: str) -> bool:
-    return bool(re.search(r"\.doubtful(-\d+)?(\.\w+)?$", path))
 
 
 @waits.on(waits.VOLUME)
@@ -48,19 +44,87 @@ def doubtful_places(spec: VolumeSpec) -> Iterator[VolumeSpec]:
             return
 
 
+class Origin(NamedTuple):
+    """What tells the volumes that runs have written apart."""
+
+    run: str
+    pixel_size: float | None
+    iterated_again: str | None
+    storage: dict[str, object]
+
+    @classmethod
+    def of(cls, spec: VolumeSpec, run: str) -> "Origin":
+        labels = spec.parameters
+        return cls(run, spec.pixel_size, labels.get(ITERATED_AGAIN), storage_of(labels))
+
+    @classmethod
+    def at(cls, path: str | Path) -> "Origin":
+        """Its run is empty if no readable volume there names one."""
+        found = read_description(Path(path))
+        run, labels = found.get("run"), found.get("parameters")
+        labels = labels if isinstance(labels, dict) else {}
+        size, again = found.get("pixel_size_um"), labels.get(ITERATED_AGAIN)
+        return cls(run if isinstance(run, str) else "", size, again, storage_of(labels))
+
+
 @waits.on(waits.VOLUME)
-def check_replaceable(spec: VolumeSpec) -> None:
-    nfs.refresh_way_to(target := target_of(spec))
+def is_whole(path: str) -> bool:
+    """Whether a published volume still has all of its files, at full length."""
+    if os.path.isfile(path):
+        return bool(read_description(Path(path)))  # HDF5 opens no file that was cut short
+    with suppress(NearhitError), open_volume(path) as volume:
+        return volume.is_whole()
+    return False
+
+
+@waits.on(waits.VOLUME)
+def present_at(path: str) -> Present:
+    """To be taken as soon as `--overwrite` is given."""
+    nfs.refresh_way_to(target_of(spec := VolumeSpec(path, "h5", (0, 0, 0))))
+    marks = (_mark(Path(place.path)) for place in doubtful_places(spec))
+    return Present(_mark(Path(path)), tuple(filter(None, marks)))
+
+
+def _mark(path: Path) -> str:
+    """A volume's run. For anything else, its size and date."""
+    with suppress(OSError):
+        found = path.stat()
+        return Origin.at(path).run or f"{found.st_size} bytes of {found.st_mtime_ns}"
+    return ""
+
+
+@waits.on(waits.VOLUME)
+def doubtful_place(spec: VolumeSpec) -> VolumeSpec:
+    """That of this job's earlier doubtful volume if it may be overwritten, or else a free one."""
+    for place in doubtful_places(spec):
+        run = Origin.at(place.path).run
+        if run in spec.replaces_doubtful and run.startswith(f"{spec.parameters.get('job')}."):
+            with suppress(NearhitError):
+                check_replaceable(own := replace(place, replaces=run), target=Path(place.path))
+                return own
+    return place.in_place_of(None)
+
+
+@waits.on(waits.VOLUME)
+def check_replaceable(spec: VolumeSpec, run: str = "", target: Path | None = None) -> bool:
+    """Raise unless this `run`'s volume may take its name. Returns whether something has that.
+
+    A link is followed, unless the `target` is given.
+    """
+    nfs.refresh_way_to(target := target or target_of(spec))
     try:
         target.lstat()
     except FileNotFoundError:
-        return
+        return False
+    if target.is_symlink():
+        raise NearhitError(f"{target} is a link that leads nowhere, or has only just been made")
     if target.is_dir():
         is_needed = _check_folder(target, spec)
     elif not target.is_file():
         raise NearhitError(f"{target} is not a plain file; choose another --out")
     else:
         is_needed = True
+        _refuse_if_in_use(target)
         outputs.refuse_another_kind(target, "h5 volume", "--out")
         if spec.format != "h5" and target.stat().st_size:
             raise NearhitError(
@@ -72,8 +136,34 @@ def check_replaceable(spec: VolumeSpec) -> None:
             f"{target} is a mount point, so a finished volume can't be renamed to it; "
             "choose an --out inside a mounted folder"
         )
-    if is_needed and not spec.overwrite:
-        raise NearhitError(f"{target} already exists; pass --overwrite to replace it")
+    if is_needed and not _was_given_up(target, spec):
+        if not spec.overwrite:
+            raise NearhitError(f"{target} already exists; pass --overwrite to replace it")
+        if spec.replaces is not None and _mark(target) not in (spec.replaces, run):
+            raise NearhitError(
+                f"another job has written {spec.path} since this one was submitted; run the "
+                "command again to replace that too"
+            )
+    return True
+
+
+def _was_given_up(target: Path, spec: VolumeSpec) -> bool:
+    """A sweep may have named some volumes before its iterations were found unsound."""
+    if not (run := spec.parameters.get(ITERATED_AGAIN)):
+        return False
+    return (there := Origin.at(target)).run == run and not there.iterated_again
+
+
+def _refuse_if_in_use(target: Path) -> None:
+    """HDF5 locks a file that is open for writing, whose changes would be lost."""
+    with suppress(OSError), target.open("rb") as file:
+        try:
+            fcntl.flock(file, fcntl.LOCK_SH | fcntl.LOCK_NB)
+        except BlockingIOError:
+            raise NearhitError(
+                f"{target} is open for writing in a program; close it there, or choose another "
+                "--out"
+            ) from None
 
 
 def _check_folder(target: Path, spec: VolumeSpec) -> bool:
@@ -92,22 +182,3 @@ def _check_folder(target: Path, spec: VolumeSpec) -> bool:
             "choose another --out"
         )
     return True
-
-
-@waits.on(waits.VOLUME)
-def swap(new: Path, target: Path) -> None:
-    """Let a folder and the target change places.
-
-    Where that takes several renames, a kill leaves the old volume in sight, beside the target.
-    """
-    if libc.exchange(new, target):
-        return
-    aside = target.with_name(f"{target.name[:200]}.replaced-{os.urandom(3).hex()}")
-    target.rename(aside)
-    try:
-        new.rename(target)
-    except OSError:
-        aside.rename(target)
-        raise
-    with suppress(OSError):
-        aside.rename(new)

@@ -4,8 +4,8 @@ import math
 import os
 import sys
 import threading
-from collections.abc import Callable, Iterable, Iterator, Sequence
-from contextlib import ExitStack, contextmanager, nullcontext
+from collections.abc import Callable, Iterable, Sequence
+from contextlib import AbstractContextManager, ExitStack, nullcontext
 from functools import partial
 from itertools import pairwise
 from pathlib import Path
@@ -17,8 +17,8 @@ from nearhit import waits
 from nearhit.cluster.disk.direct import is_direct, open_direct, write_at
 from nearhit.errors import NearhitError
 from nearhit.scans.frames import in_threads, read_at
-from nearhit.scans.volumes import pyramid, staging
-from nearhit.scans.volumes.formats import slice_file
+from nearhit.scans.volumes import checksums, claims, draft_files, pyramid, staging
+from nearhit.scans.volumes.formats import levels_of, slice_place
 from nearhit.scans.volumes.reading import Volume, open_volume
 from nearhit.scans.volumes.spec import VolumeSpec, format_for
 from nearhit.scans.volumes.staging import Draft, explained
@@ -42,11 +42,7 @@ class Block(NamedTuple):
 
 def slices_together(spec: VolumeSpec) -> int:
     """Within the slab, blocks must begin and end on multiples of this, for a pyramid's sake."""
-    return 2 ** (len(_levels(spec)) - 1)
-
-
-def _levels(spec: VolumeSpec) -> list[pyramid.Shape]:
-    return pyramid.shapes(spec.shape) if spec.format == "zarr" else [spec.shape]
+    return 2 ** (len(levels_of(spec)) - 1)
 
 
 @waits.on(waits.VOLUME)
@@ -56,10 +52,13 @@ class Writer:
     connections = 0
 
     def __init__(self, draft: Draft) -> None:
-        self._draft, self._volume = draft, draft.volume
+        self._draft, self._root, self._volume = draft, draft.root, draft.volume
         with explained(draft.spec):
             layout = draft.layout()
-        self._spec, self._offset, self._levels = layout.spec, layout.offset, _levels(layout.spec)
+        self._spec, self._offset, self._levels = layout.spec, layout.offset, levels_of(layout.spec)
+        self._takes_checksums = bool(layout.solve)
+        self._checksums: dict[int, set[checksums.Checksum]] = {}
+        """By the first row of their blocks."""
         self._slab = layout.spec.written_slices
         self._dtype, self._size = layout.spec.dtype, layout.spec.voxel_bytes
         self._unsynced: set[Path] = set()
@@ -91,6 +90,9 @@ class Writer:
                 if not len(part.values):
                     break
                 self._write_level(level, part)
+                if self._takes_checksums:
+                    taken = checksums.of_strips(level, part.z0, part.y0, part.values.swapaxes(0, 1))
+                    self._checksums.setdefault(y0, set()).add(taken)
 
     def commit(self, cuts: Sequence[int]) -> None:
         """Put on disk the rows that this writer has written, in blocks that end at `cuts`.
@@ -111,14 +113,17 @@ class Writer:
                     self._failure = error
                     raise
             for start, stop in pairwise(cuts):
-                (self._draft.written / f"{start}-{stop}").touch()
+                blocks = (self._checksums.get(y0, set()).copy() for y0 in range(start, stop))
+                self._draft.commit(start, stop, [each for block in blocks for each in block])
 
     def _place(self, level: int, z: int) -> tuple[Path, int]:
-        """The file that holds a slice, and the offset of its first voxel."""
-        if self._spec.format == "h5":
-            _, height, width = self._spec.shape
-            return self._volume, self._offset + self._size * z * height * width
-        return slice_file(self._volume, self._spec.format, z, level), self._offset
+        return slice_place(self._spec, self._volume, self._offset, level, z)
+
+    def _opened(
+        self, path: Path, opener: Callable[..., int] = os.open
+    ) -> AbstractContextManager[int]:
+        """Write-only, because a network file system may send back whole pages that it has read."""
+        return draft_files.opened(self._root, path, os.O_WRONLY, opener)
 
     def _write_level(self, level: int, rows: pyramid.Rows) -> None:
         strips, (_, height, width) = rows.values.swapaxes(0, 1), self._levels[level]
@@ -139,14 +144,14 @@ class Writer:
         size = runs[0].nbytes
         if not self._direct or size < _LONG_WRITE or (offsets.start | offsets.step | size) % _PAGE:
             return False
-        with _opened(path, open_direct) as file:
+        with self._opened(path, open_direct) as file:
             for run, offset in zip(runs, offsets, strict=False):
                 _write_at(file, run, offset)
             self._direct = is_direct(file)
         return True
 
     def _write_through_cache(self, path: Path, runs: np.ndarray, offsets: range) -> None:
-        with _opened(path) as file:
+        with self._opened(path) as file:
             with self._one_file:
                 for run, offset in zip(runs, offsets, strict=False):
                     _write_at(file, run, offset)
@@ -177,7 +182,7 @@ class Writer:
         paths = [self._place(level - 1, at)[0] for at in range(depth)[2 * z :][:2]]
         with ExitStack() as stack:
             sources = [stack.enter_context(path.open("rb", buffering=0)) for path in paths]
-            file = stack.enter_context(_opened(self._place(level, z)[0]))
+            file = stack.enter_context(self._opened(self._place(level, z)[0]))
             for y in rows:
                 block = np.empty((len(paths), min(2, height - 2 * y), width), self._dtype)
                 for source, into in zip(sources, block, strict=True):
@@ -196,6 +201,7 @@ def finish(draft: Draft, is_doubtful: bool = False) -> str:
     if not (path := staging.published_path(draft.spec, draft.run)):
         try:
             with explained(draft.spec):
+                claims.withdraw_all(draft.folder)
                 Writer(draft).complete()
                 path = staging.publish(draft, is_doubtful)
         except NearhitError:
@@ -212,21 +218,14 @@ def page_aligned(shape: tuple[int, ...], dtype: str) -> np.ndarray:
     return memory[-memory.ctypes.data % _PAGE :][:size].view(dtype).reshape(shape)
 
 
-@contextmanager
-def _opened(path: Path, opener: Callable[[Path, int], int] = os.open) -> Iterator[int]:
-    """Write-only, because a network file system may send back whole pages that it has read."""
-    file = opener(path, os.O_WRONLY)
-    try:
-        yield file
-    finally:
-        os.close(file)
-
-
 def _write_at(file: int, block: np.ndarray, offset: int) -> None:
     write_at(file, np.ascontiguousarray(block).view(np.uint8).data.cast("B"), offset)
 
 
 @waits.on(waits.VOLUME)
 def _sync(path: Path) -> None:
-    with _opened(path) as file:
+    file = os.open(path, os.O_WRONLY)
+    try:
         os.fdatasync(file)
+    finally:
+        os.close(file)
