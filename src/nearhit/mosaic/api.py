@@ -14,6 +14,7 @@ import xxhash
 from msgspec.structs import asdict, replace
 
 from nearhit import outputs, ownership
+from nearhit.cluster import limits
 from nearhit.cluster.resources import machine_cores
 from nearhit.errors import NearhitError
 from nearhit.jobs.records import Progress
@@ -127,6 +128,7 @@ class Mosaic:
             return None
         self._raise_problems("have no sound volume", "failed", "doubtful", "stopped", "not begun")
         self._config.write()
+        limits.allow_all_files()  # each tile keeps its volume open
         with ExitStack() as stack:
             tiles = [
                 Tile(self.batch.names[each.scan], stack.enter_context(open_volume(each.volumes[0])))

@@ -76,12 +76,14 @@ class LevelStack(Stack):
         out[:] = self.level
 
 
-def check_shape(name: str, count: int, rows: int, columns: int) -> None:
+def check_shape(
+    name: str, count: int, rows: int, columns: int, most_pixels: int = MOST_PIXELS
+) -> None:
     """Refuse a stack that no detector made, before anything is allocated for it."""
-    if count > MOST_FRAMES or rows * columns > MOST_PIXELS:
+    if count > MOST_FRAMES or rows * columns > most_pixels:
         raise NearhitError(
             f"{name} declares {count:,} frames of {rows:,}×{columns:,} pixels; the limits are "
-            f"{MOST_FRAMES:,} frames and {MOST_PIXELS:,} pixels a frame"
+            f"{MOST_FRAMES:,} frames and {most_pixels:,} pixels a frame"
         )
 
 

@@ -4,7 +4,7 @@ import os
 import shutil
 import signal
 import subprocess
-from contextlib import contextmanager, nullcontext, suppress
+from contextlib import ExitStack, contextmanager, nullcontext, suppress
 from pathlib import Path
 
 import h5py
@@ -15,6 +15,7 @@ import pytest
 import nearhit
 from nearhit.cluster.handle import Cluster
 from nearhit.cluster.launch import local
+from nearhit.jobs.records import JobRecords
 from nearhit.lamino.simulation import projector
 from nearhit.recon.batch.api import Batch
 from nearhit.recon.batch.folder import OutputFolder
@@ -378,3 +379,38 @@ def test_a_volume_keeps_its_report_when_another_format_joins_it(scans):
     (folder,) = batch(scans[2:], save_format="zarr", iterations=3)
     (again,), (first,) = batch(scans[2:], save_format="zarr", iterations=3), batch(scans[2:])
     assert (again.report.job, first.report.iterations) == (folder.report.job, 12)
+
+
+@pytest.mark.parametrize("iterations", [40, "auto"])
+def test_a_volume_whose_job_was_steered_is_not_skipped(scans, gate, iterations):
+    def shorten(_, progress):
+        if progress.iteration and not asked:
+            asked.append(
+                jobs := JobRecords(Cluster.open("new/other.h5.work").registry, progress.job)
+            )
+            jobs.length(jobs.ledger.read()).post(16)
+            opened.close()
+
+    asked, options = [], {"iterations": iterations, "no_cache": True}
+    with ExitStack() as opened:
+        opened.enter_context(gate.shut(3))
+        (short,) = batch(scans[2:], "new", progress=shorten, **options)
+    (again,) = batch(scans[2:], "new", **options)
+    assert again.state == "failed" and f"has {short.report.iterations} iterations" in again.problem
+
+
+def test_an_answer_discards_only_the_volumes_that_it_changes(scans):
+    with open_volume("out/other.h5") as volume:
+        found = {name: volume.parameters[name] for name in ("rotation_axis", "rotation_axis_roll")}
+    for idle in {"beam": "steady"}, {"dead_blocks": "none", "mask": "none"} | found, {}:
+        assert states(batch(scans[2:], **idle)) == ["skipped"], idle
+    for other in {"dead_blocks": "3:9,4:8"}, {"beam": "steady", "tv_weight": 2}:
+        assert states(batch(scans[2:], **other)) == ["failed"], other
+
+
+def test_overwrite_is_not_for_a_volume_that_came_before_a_scans_turn(scans):
+    waiting = Batch(scans[:1], "out", overwrite=True, **OPTIONS | {"tv_weight": 2})
+    later = read(shutil.copy("out/other.h5", "out/a_scan.h5"))
+    waiting.run(lambda *_: None, lambda _: None)
+    assert "another job has written" in waiting.outcomes[0].problem
+    np.testing.assert_array_equal(read("out/a_scan.h5"), later)

@@ -223,5 +223,6 @@ def _details(run: RunReport) -> Html:
     }
     if run.idle is not None:
         facts["Core time left unused by the iterations"] = f"{run.idle:.0%}"
-    parameters = [(k, v) for k, v in run.parameters.items() if v is not None and k != "job"]
+    hidden = "job", "compared"
+    parameters = [(k, v) for k, v in run.parameters.items() if v is not None and k not in hidden]
     return section("The run and its parameters", pair(table(facts.items()), table(parameters)))

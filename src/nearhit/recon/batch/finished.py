@@ -12,19 +12,21 @@ from nearhit.cluster.cluster_folder import holds_cluster
 from nearhit.cluster.handle import Cluster
 from nearhit.errors import NearhitError
 from nearhit.jobs.records import JobRecords
+from nearhit.recon.batch import answers
 from nearhit.recon.batch.folder import OutputFolder
 from nearhit.recon.batch.messages import Outcome
 from nearhit.recon.command import conflicts, found_shifts
 from nearhit.recon.command.begun_work import with_begun_work
 from nearhit.recon.command.choose_cluster import work_folder
 from nearhit.recon.command.companions import Companion
-from nearhit.recon.command.same_request import is_volume_of
+from nearhit.recon.command.same_request import has_length_of, is_made_from, is_volume_of
 from nearhit.recon.job.identity import identity_of, outputs, request_digest
 from nearhit.recon.job.initial import given_initial
 from nearhit.recon.job.options import Options
 from nearhit.recon.job.run_report import DoubtfulVolume, RunReport
-from nearhit.recon.job.spec import Identity
+from nearhit.recon.job.spec import Identity, Initial
 from nearhit.recon.job.synthetic import open_any
+from nearhit.scans.scan import Scan
 from nearhit.scans.source import ScanSource
 from nearhit.scans.volumes.reading import Volume, open_volume
 from nearhit.scans.volumes.spec import VolumeSpec
@@ -56,19 +58,27 @@ def earlier_outcome(source: ScanSource, options: Options) -> Outcome | None:
         return None
     folder = OutputFolder(Path(options.out).parent)
     with open_any(source) as scan, given_initial(scan, options) as start:
-        identity = identity_of(scan, options, start[0] if start else None)
+        identity = identity_of(scan, options, initial := start[0] if start else None)
 
         def is_asked_for(volume: _Volume) -> bool:
             if options.overwrite and volume.labels.parameters.get("release") != version("nearhit"):
                 return False  # it may have a fault that has been mended since
+            if not volume.is_whole:
+                return False
             noted = folder.request_of(volume.job)
-            return volume.is_whole and is_volume_of(volume.labels, scan, options, identity, noted)
+            if is_volume_of(volume.labels, scan, options, identity, noted):
+                return True
+            if is_alike := _differs_in_idle_answers(volume, scan, options, initial, noted):
+                note_request(options, volume.job, identity)  # or each batch would screen it again
+            return is_alike
 
-        own = [volume for each in found if (volume := next(filter(is_asked_for, each), None))]
-    if own and (cluster := _cluster_of(options)):
-        if _has_steps_left(cluster, own[0]):
+        made = [[*filter(is_asked_for, each)] for each in found]
+    if any(made) and (cluster := _cluster_of(options)):
+        if any(_has_steps_left(cluster, volume) for each in made for volume in each):
             return None
-        conflicts.check_none_will_replace(cluster, options, but=own[0].job)
+        conflicts.check_none_will_replace(cluster, options, but=next(filter(None, made))[0].job)
+    as_long = ([each for each in place if has_length_of(each.labels, options)] for place in made)
+    own = [place[0] for place in as_long if place]
     if len(own) == len(found):
         outcome = _outcome(source, options, own)
         if found_shifts.restore(outcome.volumes, outcome.report, source, options):
@@ -81,7 +91,10 @@ def earlier_outcome(source: ScanSource, options: Options) -> Outcome | None:
     for volume in () if options.overwrite else (volume for each in found for volume in each):
         if not (volume.is_doubtful or volume in own):
             why = "was made with other options, or the scan has changed since"
-            if not volume.is_whole:
+            if any(volume in each for each in made):
+                count = volume.labels.parameters.get("iterations")
+                why = f"has {count} iterations, since its job's length was changed as it ran"
+            elif not volume.is_whole:
                 why = "already exists, but some of its files are missing or have another length"
             raise NearhitError(
                 f"{volume.path} {why}; pass --overwrite to replace it, or choose another folder"
@@ -89,14 +102,31 @@ def earlier_outcome(source: ScanSource, options: Options) -> Outcome | None:
     return None
 
 
+def _differs_in_idle_answers(
+    volume: _Volume, scan: Scan, options: Options, initial: Initial | None, noted: str | None
+) -> bool:
+    """Whether it is this request's volume, but for answers that change nothing for this scan."""
+    labels = volume.labels.parameters
+    source, then = answers.as_labelled(labels, scan.source, options)
+    asked = [*answers.leaving_open(labels, then)]
+    if (source, asked) == (scan.source, [options]):
+        return False
+    with suppress(NearhitError), open_any(source) as earlier:
+        identities = ((each, identity_of(earlier, each, initial)) for each in asked)
+        if any(is_volume_of(volume.labels, earlier, *pair, noted) for pair in identities):
+            return answers.decide_alike((earlier, then), (scan, options), initial)
+    return False
+
+
 def has_made(source: ScanSource, options: Options) -> bool:
     """Whether a volume in one of these places came from this very request."""
     folder = OutputFolder(Path(options.out).parent)
     found = (_volumes(VolumeSpec(path, kind, (0, 0, 0))) for path, kind in outputs(options))
-    if not (noted := {folder.request_of(volume.job) for each in found for volume in each}):
+    if not (noted := [(v.labels, folder.request_of(v.job)) for each in found for v in each]):
         return False
     with suppress(NearhitError), open_any(source) as scan, given_initial(scan, options) as start:
-        return request_digest(identity_of(scan, options, start[0] if start else None)) in noted
+        identity = identity_of(scan, options, start[0] if start else None)
+        return any(is_made_from(volume, scan, options, identity, own) for volume, own in noted)
     return False
 
 

@@ -137,11 +137,7 @@ class OutputFolder:
 
     def _make_records(self) -> None:
         """They say which volumes may be skipped, so no other user's are trusted."""
-        files.make_folder(self.path.parent)
-        for folder in self.path, self._records:
-            if not folder.is_dir():
-                folder.mkdir(ownership.FOLDER_MODE, exist_ok=True)
-                files.sync_folder(folder.parent)
+        files.make_folder(self._records)
         ownership.check_folder(self._records, "choose another folder for the volumes")
 
     def _write(self, name: str, content: bytes) -> None:

@@ -15,7 +15,7 @@ from nearhit.lamino.solver import survey
 from nearhit.lamino.solver.zoom import Region
 from nearhit.recon.command.few_views import look_at_views
 from nearhit.recon.command.same_request import named
-from nearhit.recon.job.identity import identity_of, job_id
+from nearhit.recon.job.identity import KNOWN, identity_of, job_id
 from nearhit.recon.job.options import Options, given_column, parse_region
 from nearhit.recon.job.prepared import PreparedJob
 from nearhit.recon.job.scan_stamp import ScanStamp
@@ -131,6 +131,7 @@ def make_job(
         "weighting": weighting,
         "allow_negative": not problem.nonnegative,
         "tolerance": problem.tolerance,
+        KNOWN: sorted(identity.scan),
     } | {
         name: value
         for name, value in msgspec.structs.asdict(source).items()

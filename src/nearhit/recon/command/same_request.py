@@ -19,7 +19,7 @@ from nearhit.errors import NearhitError
 from nearhit.jobs.records import JobRecords
 from nearhit.recon.command import rows_beside
 from nearhit.recon.job.findings import Findings
-from nearhit.recon.job.identity import job_id, outputs, request_digest
+from nearhit.recon.job.identity import KNOWN, job_id, outputs, request_digest
 from nearhit.recon.job.options import Options
 from nearhit.recon.job.read_frames import LABEL, ReadFrames
 from nearhit.recon.job.scan_stamp import ScanStamp, change_times
@@ -32,13 +32,17 @@ from nearhit.scans.from_arrays import lasting_name
 from nearhit.scans.scan import Scan
 from nearhit.scans.source import ScanSource
 from nearhit.scans.volumes.reading import Volume
-from nearhit.scans.volumes.spec import STORAGE, Present, storage_of
+from nearhit.scans.volumes.spec import STEERED, STORAGE, Present, storage_of
 from nearhit.state.errors import UnknownJob
 from nearhit.state.ledger import Ledger, job_of
 from nearhit.state.records import JobRecord
 
 OTHER = "another scan or other options"
 _DATES = "flat_dates"  # a label, since stored jobs and batches are known by ids that lack it
+_KNOWN_UNTIL_0_6 = (
+    "exposures", "monitor", "translations", "invalid", "frames", "sample", "references", "angles",
+    "preparation",
+)  # fmt: skip
 
 
 def named(spec: JobSpec, job: str) -> JobSpec:
@@ -59,15 +63,45 @@ def _is_redated(labels: Mapping[str, object], scan: Scan) -> bool:
     return _DATES in labels and labels[_DATES] != _flat_dates(scan)
 
 
+def is_made_from(
+    volume: Volume, scan: Scan, options: Options, identity: Identity, noted: str | None
+) -> bool:
+    """By the digests that the volume's release took. `noted` is as in `is_volume_of`."""
+    if noted == request_digest(identity):
+        return True
+    labels = volume.parameters
+    known = labels.get(KNOWN, _KNOWN_UNTIL_0_6)
+    then = replace(identity, scan={name: v for name, v in identity.scan.items() if name in known})
+    if labels.get("job") != job_id(then, options) and noted != request_digest(then):
+        return False
+    return KNOWN in labels or not _may_have_a_later_mask(volume, scan, identity)
+
+
+def _may_have_a_later_mask(volume: Volume, scan: Scan, identity: Identity) -> bool:
+    """Up to 0.6.0 a volume didn't say which mask its scan's file had, so only the dates can."""
+    if scan.source.mask or not (identity.scan.get("pixel_mask") and scan.layout.read_mask):
+        return False
+    made = os.path.getmtime(volume.paths[0])
+    return bool(scan.layout.read_mask()) and max(map(os.path.getmtime, scan.paths())) > made
+
+
+def has_length_of(volume: Volume, options: Options) -> bool:
+    """`jobs set` and `jobs finish` change a job's length, but not its id."""
+    if options.iterations == "auto":
+        return not volume.parameters.get(STEERED)
+    is_direct = options.reconstruction_type == "fbp"
+    return is_direct or volume.parameters.get("iterations") == options.iterations
+
+
 def is_volume_of(
     volume: Volume, scan: Scan, options: Options, identity: Identity, noted: str | None
 ) -> bool:
-    """Whether a new job would give this volume again, labels included.
+    """Whether this request's job made the volume, labels included. See also `has_length_of`.
 
     `noted` is the `request_digest` of the volume's job, if that was kept.
     """
     labels = volume.parameters
-    if labels.get("job") != job_id(identity, options) and noted != request_digest(identity):
+    if not is_made_from(volume, scan, options, identity, noted):
         return False
     if (volume.pixel_size, labels.get("pixel_size")) != (scan.pixel_size, scan.source.pixel_size):
         return False
@@ -237,6 +271,11 @@ class Asked:
             raise NearhitError(
                 f"the flats of {self.scan.source.path} lie elsewhere among its projections than "
                 "when this job began; give the earlier scan, or pass --restart to begin again"
+            )
+        if changed := dict(stored.identity.scan.items() - self._identity.scan.items()):
+            raise NearhitError(  # the ids of earlier releases lack some of those digests
+                f"{self.scan.source.path} has changed in its {min(changed)} since this job began; "
+                "give the earlier scan, or pass --restart to begin again"
             )
         goes_by_dates = self.scan.is_large and stored.identity.files == self._identity.files
         may_differ = goes_by_dates and stored.change_times != self._change_times

@@ -1,9 +1,11 @@
 """What makes two commands ask for the same job: their options, outputs and raw scan.
 
 Nothing that is worked out from those takes part, so screening, checks and grids may change between
-releases without orphaning a stored job. Every option is in one of the three tables here.
+releases without orphaning a stored job. Every option is in one of the three tables here, and
+whatever a reader finds in the files counts unless `NOT_AS_READ` exempts it.
 """
 
+import dataclasses
 from collections.abc import Mapping
 from contextlib import suppress
 from typing import Any
@@ -21,8 +23,10 @@ from nearhit.recon.job.spec import Identity, Initial, digest
 from nearhit.scans.content import content_at
 from nearhit.scans.corrections import Corrections
 from nearhit.scans.exclusions import blocks_text, parse_blocks, projections_text, says_no_others
+from nearhit.scans.frames import Frames
 from nearhit.scans.listed_shifts import given_shifts
 from nearhit.scans.phase_filter import phase_filter
+from nearhit.scans.read.layout import Instrument, Layout, Quantity
 from nearhit.scans.sample_width import outline_of, slices_in
 from nearhit.scans.scan import Scan
 from nearhit.scans.source import ScanSource
@@ -82,9 +86,26 @@ IRRELEVANT = (
 """Options that change no more than the voxels' rounding. A command that resumes may change them.
 `--cache off` counts as `no_cache`."""
 
+NOT_AS_READ: dict[type, tuple[str, ...]] = {
+    # These count by their effect, in `scan_digests`:
+    Frames: ("stack", "indices", "rows", "exposures", "monitor"),
+    Instrument: ("translations",),
+    Layout: (
+        "angles", "invalid", "read_mask", "pixel_size",
+        # These only confirm the angles, and grow with a scan that is still being written:
+        "frame_numbers", "missing_file",
+        # These are words for the user, and may name paths:
+        "format", "notes",
+    ),
+    Quantity: ("origin", "fault"),
+}  # fmt: skip
+"""Fields of a scan's `Layout`. Every other one has a digest of its own, a new one too."""
+
+KNOWN = "compared"
+"""A volume's label: the names of the `scan_digests` that its release took."""
+
 _IDLE_IN_FBP = ("iterations", "tv_weight", "allow_negative", "no_cache", "tolerance")
 _SAMPLED_FRAMES = 16
-_MASK = "pixel_mask"  # in no id, since stored batches are known by ids that lack it
 
 
 def identity_of(scan: Scan, options: Options, initial: Initial | None = None) -> Identity:
@@ -137,7 +158,7 @@ def job_id(identity: Identity, options: Options) -> str:
 
 def request_digest(identity: Identity, *more: object) -> str:
     """Without the outputs, it stays the same when they are moved."""
-    scan = {name: value for name, value in identity.scan.items() if value and name != _MASK}
+    scan = {name: value for name, value in identity.scan.items() if value}
     parts = identity.options, scan, identity.files, *more
     return digest(msgspec.msgpack.encode(parts, order="sorted"))
 
@@ -179,8 +200,9 @@ def scan_digests(raw: Scan) -> dict[str, str]:
         "translations": _translations(raw),
         "invalid": _digest_arrays(np.array(layout.invalid) if len(layout.invalid) else None),
     }
+    found |= {name: digest(value) if value else "" for name, value in _as_read(layout).items()}
     with suppress(NearhitError):  # screening says why, but an earlier release's job needs no mask
-        found[_MASK] = _mask_digest(raw)
+        found["pixel_mask"] = _mask_digest(raw)
     if not raw.is_large:
         return found | {"frames": raw.fingerprint()}
     source, frames = raw.source, raw.projections
@@ -191,6 +213,28 @@ def scan_digests(raw: Scan) -> dict[str, str]:
         "angles": _digest_arrays(raw.angles),
         "preparation": digest(preparation, frames.stack.dtype.str, frames.frame_shape),
     }
+
+
+def _as_read(found: Any, prefix: str = "") -> dict[str, object]:
+    """A layout's fields, by names such as `flats.dates`. One at its default is None."""
+    values: dict[str, object] = {}
+    for field in dataclasses.fields(found):
+        if field.name in NOT_AS_READ.get(type(found), ()):
+            continue
+        if isinstance(value := getattr(found, field.name), Frames | Instrument):
+            values |= _as_read(value, f"{prefix}{field.name}.")
+        else:
+            plain = _storable(value)
+            values[prefix + field.name] = None if plain == _storable(field.default) else [plain]
+    return values
+
+
+def _storable(value: Any) -> object:
+    if dataclasses.is_dataclass(value):
+        return {name: each for name, each in _as_read(value).items() if each}
+    if isinstance(value, np.ndarray | np.generic):
+        return value.tolist()
+    return [*map(_storable, value)] if isinstance(value, list | tuple) else value
 
 
 def sample_digest(scan: Scan) -> str:

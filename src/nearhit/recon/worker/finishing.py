@@ -16,6 +16,7 @@ from nearhit.cluster.registry.base import RegistryUnavailable
 from nearhit.engine.density import high_density
 from nearhit.engine.tally import Tally
 from nearhit.errors import NearhitError
+from nearhit.jobs.records import JobRecords
 from nearhit.jobs.team import Team
 from nearhit.jobs.worker.commands import CommandGone
 from nearhit.jobs.worker.saving import Saving
@@ -28,6 +29,7 @@ from nearhit.recon.worker import device_errors
 from nearhit.recon.worker.misfit import Measured, measure_volumes
 from nearhit.recon.worker.sinks import Doubts, FileSink, Measure, PartsSink, Sink
 from nearhit.scans.packing import rounding_step
+from nearhit.scans.volumes.spec import STEERED
 from nearhit.state.records import JobRecord
 from nearhit.team.mesh import Mesh
 
@@ -81,7 +83,7 @@ class Finishing:
         kind = PartsSink if prepared.spec.out_on_nodes else FileSink
         sink = kind(
             self.record, self.team, mesh, self.backend, files, self.findings, self._levels,
-            self._solve(prepared, tally),
+            self._solve(prepared, tally), self._steering_label(prepared),
         )  # fmt: skip
 
         @cache
@@ -100,6 +102,14 @@ class Finishing:
             mesh.ended.wait(_RETRY_SECONDS)
         make_final = partial(sink.make_final, report)
         files.conclude(self.record, report, self.post, sink.is_final, make_final)
+
+    def _steering_label(self, prepared: PreparedJob) -> dict[str, bool]:
+        """Under `--iterations auto`, the number alone doesn't show who ended the solve."""
+        with suppress(RegistryUnavailable):
+            asked = JobRecords(self.cluster.registry, self.job).length(self.record)
+            if prepared.problem.settles and self.mesh.rank == 0 and asked.peek():
+                return {STEERED: True}
+        return {}
 
     def _solve(self, prepared: PreparedJob, tally: Tally) -> str:
         """Every team has the same exact volume. A cached one is that of the epoch that ended it."""

@@ -59,10 +59,10 @@ class Sink(ABC):
 
     def __init__(
         self, record: JobRecord, team: Team, mesh: Mesh, backend: HostBackend, files: Files,
-        findings: Findings, levels: list[Levels | None], solve: str,
+        findings: Findings, levels: list[Levels | None], solve: str, labels: dict[str, Any],
     ) -> None:  # fmt: skip
         """`solve` tells these voxels from those of other epochs, as a draft's `Layout` does."""
-        self._levels, self._solve = levels, solve
+        self._levels, self._solve, self._labels = levels, solve, labels
         self._record, self._team, self._mesh = record, team, mesh
         self._backend, self._files, self._findings = backend, files, findings
         self._node = team.members[mesh.rank]
@@ -91,7 +91,8 @@ class Sink(ABC):
         """Collective. With the scales that their voxels need."""
         self.codings = list(map(Rows.coding, mine, volumes))
         pairs = zip(volumes, self.codings, strict=True)
-        return [replace(each, parameters=each.parameters | own.labels) for each, own in pairs]
+        labels = self._labels
+        return [replace(v, parameters=v.parameters | own.labels | labels) for v, own in pairs]
 
     def _rows(self, prepared: PreparedJob) -> list[Rows]:
         volumes = zip(self._backend.volumes, self._levels, strict=True)

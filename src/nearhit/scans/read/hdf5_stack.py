@@ -13,7 +13,15 @@ import xxhash
 
 from nearhit import waits
 from nearhit.errors import NearhitError
-from nearhit.scans.frames import BATCH_BYTES, Stack, check_shape, in_threads, read_at, read_lines
+from nearhit.scans.frames import (
+    BATCH_BYTES,
+    MOST_PIXELS,
+    Stack,
+    check_shape,
+    in_threads,
+    read_at,
+    read_lines,
+)
 from nearhit.scans.read import hdf5
 from nearhit.scans.read.hdf5_storage import Storage
 
@@ -37,7 +45,9 @@ def _declared_order(dataset: h5py.Dataset) -> tuple[int, ...] | None:
 class Hdf5Stack(Stack):
     """A dataset of one frame or many. `reordered` says that it is not `[frame, row, col]`."""
 
-    def __init__(self, dataset: h5py.Dataset, may_be_complex: bool = False) -> None:
+    def __init__(
+        self, dataset: h5py.Dataset, may_be_complex: bool = False, most_pixels: int = MOST_PIXELS
+    ) -> None:
         self.name, kinds = hdf5.describe(dataset), "uifc" if may_be_complex else "uif"
         if dataset.ndim not in (2, 3) or dataset.dtype.kind not in kinds or not dataset.size:
             raise NearhitError(
@@ -52,7 +62,7 @@ class Hdf5Stack(Stack):
         self._order = order or _USUAL_ORDER
         self.reordered = self._order != _USUAL_ORDER
         self.shape = self._in_order(dataset.shape)
-        check_shape(self.name, *self.shape)
+        check_shape(self.name, *self.shape, most_pixels)
         self._storage = Storage(dataset)
         self.paths = self._storage.paths
         if self._storage.largest_chunk > BATCH_BYTES:

@@ -12,10 +12,12 @@ import zstandard
 
 from nearhit import waits
 from nearhit.errors import NearhitError
-from nearhit.scans.frames import Frames, Stack, read_at
+from nearhit.scans.frames import MOST_PIXELS, Frames, Stack, read_at
 from nearhit.scans.volumes import pyramid
 from nearhit.scans.volumes.coding import Coding
 from nearhit.scans.volumes.formats import DATASET, PARAMETERS_FILE, slice_file
+
+_MOST_MOSAIC_PIXELS = 1 << 38
 
 
 @waits.on(waits.VOLUME)
@@ -114,7 +116,13 @@ def _open_hdf5(path: Path, files: ExitStack) -> tuple[Stack, dict[str, Any]]:
     from nearhit.scans.read.hdf5_stack import Hdf5Stack
 
     dataset, description = _described_dataset(files.enter_context(hdf5.open_file(path)), path)
-    return Hdf5Stack(dataset), description | {"coding": dataset.attrs}
+    stack = Hdf5Stack(dataset, most_pixels=_most_pixels(description))
+    return stack, description | {"coding": dataset.attrs}
+
+
+def _most_pixels(description: dict[str, Any]) -> int:
+    """In a slice. Any other volume is no wider than a detector."""
+    return _MOST_MOSAIC_PIXELS if "mosaic" in description.get("parameters", ()) else MOST_PIXELS
 
 
 def _described_dataset(file: Any, path: Path) -> tuple[Any, dict[str, Any]]:

@@ -21,6 +21,8 @@ _LONGEST_STEM = 230  # bytes, which leaves room for a mark and a suffix
 
 ITERATED_AGAIN = "iterated_again"
 """A label that names the run, if its earlier release's iterations were given up."""
+STEERED = "steered"
+"""A label that is true if a user chose the end of a solve under `--iterations auto`."""
 
 
 class Present(NamedTuple):
