@@ -4,7 +4,7 @@ import os
 import shutil
 import signal
 import subprocess
-from contextlib import ExitStack, contextmanager, nullcontext, suppress
+from contextlib import contextmanager, nullcontext, suppress
 from pathlib import Path
 
 import h5py
@@ -15,7 +15,6 @@ import pytest
 import nearhit
 from nearhit.cluster.handle import Cluster
 from nearhit.cluster.launch import local
-from nearhit.jobs.records import JobRecords
 from nearhit.lamino.simulation import projector
 from nearhit.recon.batch.api import Batch
 from nearhit.recon.batch.folder import OutputFolder
@@ -383,20 +382,18 @@ def test_a_volume_keeps_its_report_when_another_format_joins_it(scans):
 
 @pytest.mark.parametrize("iterations", [40, "auto"])
 def test_a_volume_whose_job_was_steered_is_not_skipped(scans, gate, iterations):
-    def shorten(_, progress):
-        if progress.iteration and not asked:
-            asked.append(
-                jobs := JobRecords(Cluster.open("new/other.h5.work").registry, progress.job)
-            )
-            jobs.length(jobs.ledger.read()).post(16)
-            opened.close()
+    def interrupt(_, progress):
+        if progress.saved_iteration:
+            raise KeyboardInterrupt
 
-    asked, options = [], {"iterations": iterations, "no_cache": True}
-    with ExitStack() as opened:
-        opened.enter_context(gate.shut(3))
-        (short,) = batch(scans[2:], "new", progress=shorten, **options)
+    options = {"iterations": iterations, "no_cache": True, "save_every": 2}
+    with gate.shut(6), pytest.raises(KeyboardInterrupt):
+        batch(scans[2:], "new", progress=interrupt, **options)
+    (job,) = nearhit.list_jobs(work := "new/other.h5.work")
+    nearhit.set_job(work, job.id, iterations=16)
+    assert states(batch(scans[2:], "new", **options)) == ["done"]
     (again,) = batch(scans[2:], "new", **options)
-    assert again.state == "failed" and f"has {short.report.iterations} iterations" in again.problem
+    assert again.state == "failed" and "has 16 iterations" in again.problem
 
 
 def test_an_answer_discards_only_the_volumes_that_it_changes(scans):

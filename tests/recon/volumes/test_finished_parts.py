@@ -1,6 +1,7 @@
 """What becomes of the parts that an `--out-on-nodes` job has finished."""
 
 from pathlib import Path
+from types import SimpleNamespace
 from unittest.mock import Mock
 
 import pytest
@@ -49,8 +50,8 @@ def test_a_part_whose_node_has_gone_is_not_reported_as_written(overwrite):
     report = RunReport(volumes=["a:/v_y00000.h5", "retired:/v_y00032.h5"])
     disks = Mock(by_node={"a": Mock()}, locate=lambda part: part, missing_parts=lambda _: [])
     spec = Mock(gathered=(), volumes=[Mock(overwrite=overwrite)])
-    found = Mock(job=JOB, spec=spec, disks=disks, superseded=[])
-    jobs = Mock(**{"report().peek.return_value": report})
+    found = SimpleNamespace(record=Mock(), job=JOB, spec=spec, disks=disks, superseded=[])
+    jobs = Mock(**{"report.return_value.peek.return_value": report})
     if overwrite:
         assert finding._report_of(found, jobs) is None
     else:

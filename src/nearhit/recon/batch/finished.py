@@ -65,11 +65,14 @@ def earlier_outcome(source: ScanSource, options: Options) -> Outcome | None:
                 return False  # it may have a fault that has been mended since
             if not volume.is_whole:
                 return False
-            noted = folder.request_of(volume.job)
+            request = request_digest(identity)
+            noted = (
+                request if folder.is_alike(volume.job, request) else folder.request_of(volume.job)
+            )
             if is_volume_of(volume.labels, scan, options, identity, noted):
                 return True
             if is_alike := _differs_in_idle_answers(volume, scan, options, initial, noted):
-                note_request(options, volume.job, identity)  # or each batch would screen it again
+                folder.note_alike(volume.job, request)  # or each batch would screen it again
             return is_alike
 
         made = [[*filter(is_asked_for, each)] for each in found]

@@ -2,9 +2,10 @@
 
     names.json   the scan that each name belongs to
     JOB          a digest of the scan's content and the options that this job was made from
+    JOB-DIGEST   another such request, whose answers change nothing for that job's scan
 
-Both are written before a job begins, and a volume names its job. So no crash leaves a volume whose
-origin is unknown.
+The first two are written before a job begins, and a volume names its job. So no crash leaves a
+volume whose origin is unknown.
 """
 
 import os
@@ -76,6 +77,14 @@ class OutputFolder:
         if self.request_of(job) != request:
             with self._explained():
                 self._write(job, request.encode())
+
+    def note_alike(self, job: str, request: str) -> None:
+        with self._explained():
+            if job.isalnum():
+                self._write(f"{job}-{request}", b"")
+
+    def is_alike(self, job: str, request: str) -> bool:
+        return job.isalnum() and os.path.exists(self._records / f"{job}-{request}")
 
     def request_of(self, job: str) -> str | None:
         with self._explained():
