@@ -59,7 +59,7 @@ def test_the_soft_limit_on_open_files_does_not_stop_the_join(solved, tmp_path):
         resource.setrlimit(resource.RLIMIT_NOFILE, limits)
 
 
-@pytest.mark.parametrize("kind", ["h5", "zarr"])
+@pytest.mark.parametrize("kind", ["h5", "tiff"])
 def test_a_mosaic_that_is_wider_than_any_detector_can_be_read(tmp_path, monkeypatch, kind):
     monkeypatch.setattr("nearhit.libc.allocate", lambda *_: None)
     spec = VolumeSpec(str(tmp_path / "m"), kind, (2, 17_000, 17_000), parameters={"mosaic": {}})

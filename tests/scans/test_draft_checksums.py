@@ -52,6 +52,13 @@ def test_one_changed_bit_has_the_draft_made_anew(draft, what, epoch):
         assert np.array_equal(volume.read(), np.pad(ROWS.swapaxes(0, 1), [(3, 3), (0, 0), (0, 0)]))
 
 
+def test_a_marker_that_a_power_loss_has_emptied_costs_only_its_rows(draft):
+    write_rows(draft, 64, ROWS[64:])
+    (draft.written / "64-130").write_bytes(b"")
+    staging.begin(draft := replace(draft, epoch=2), draft.spec, solve="exact")
+    assert draft.committed() == [(0, 64)]
+
+
 def test_a_command_that_comes_only_to_name_the_volume_checks_it(draft):
     write_rows(draft, 64, ROWS[64:])
     relay = Relay("job", Mock(volumes=[draft.spec]))

@@ -11,7 +11,7 @@ from nearhit import NearhitError, outputs
 from nearhit.scans.volumes import staging, writing
 from nearhit.scans.volumes.formats import slice_file
 from tests.scans.making import begin, write_rows, write_volume
-from tests.scans.test_volume_target import FORMATS, ROWS, spec_at, value
+from tests.scans.small_volumes import FORMATS, ROWS, spec_at, value
 
 as_root = pytest.mark.skipif(os.geteuid(), reason="only root can make another user's files")
 

@@ -13,7 +13,7 @@ from nearhit import NearhitError, libc
 from nearhit.scans.volumes import claims, staging, writing
 from nearhit.scans.volumes.target import present_at
 from tests.scans.making import begin, write_rows, write_volume
-from tests.scans.test_volume_target import FORMATS, ROWS, Killed, spec_at, value
+from tests.scans.small_volumes import FORMATS, ROWS, Killed, spec_at, value
 
 
 @pytest.fixture(params=FORMATS)
@@ -68,16 +68,14 @@ def test_overwrite_spares_a_later_volume_of_any_job(spec, later_run):
     assert value(spec.path) == 2
 
 
-def test_a_volume_that_is_open_for_writing_stays_and_is_still_known(tmp_path):
-    writing.finish(solved(spec := spec_at(tmp_path / "v", "h5"), "a.0", 1))
-    draft = solved(overwriting(spec), "a.1", 2)
+def test_a_later_volume_that_is_open_for_writing_stays_and_is_still_known(tmp_path):
+    draft = solved(overwriting(spec := spec_at(tmp_path / "v", "h5")), "a.1", 2)
+    writing.finish(solved(spec, "b.1", 1))
     with h5py.File(spec.path, "r+"):
-        assert staging.is_published(spec, "a.0")
-        with pytest.raises(NearhitError, match="open for writing"):
+        assert staging.is_published(spec, "b.1")
+        with pytest.raises(NearhitError, match="another job has written"):
             writing.finish(draft)
-    with h5py.File(spec.path):
-        writing.finish(draft)
-    assert value(spec.path) == 2
+    assert value(spec.path) == 1
 
 
 @pytest.mark.parametrize("is_taken", [False, True])

@@ -4,31 +4,13 @@ import os
 import subprocess
 from pathlib import Path
 
-import numpy as np
 import pytest
 from msgspec.structs import replace
 
 from nearhit import NearhitError, libc
 from nearhit.scans.volumes import staging, writing
-from nearhit.scans.volumes.writing import VolumeSpec, open_volume
 from tests.scans.making import begin, write_rows, write_volume
-
-ROWS = np.ones((6, 4, 6), "f4")
-FORMATS = ["h5", "tiff", "zarr"]
-
-
-def spec_at(path, kind, overwrite=False):
-    return VolumeSpec(str(path), kind, (4, 6, 6), overwrite=overwrite)
-
-
-def value(path):
-    with open_volume(path) as volume:
-        [only] = np.unique(volume.read())
-    return only
-
-
-class Killed(BaseException):
-    pass
+from tests.scans.small_volumes import FORMATS, ROWS, Killed, spec_at, value
 
 
 @pytest.mark.parametrize("kind", ["tiff", "zarr"])

@@ -405,6 +405,14 @@ def test_an_answer_discards_only_the_volumes_that_it_changes(scans):
         assert states(batch(scans[2:], **other)) == ["failed"], other
 
 
+def test_a_finished_volume_that_is_being_edited_is_not_solved_again(scans):
+    with h5py.File("out/other.h5", "r+") as file:
+        file["notes"] = 1
+        file.flush()
+        assert states(batch(scans[2:], overwrite=True)) == ["failed"]
+    assert states(batch(scans[2:], overwrite=True)) == ["skipped"]
+
+
 def test_overwrite_is_not_for_a_volume_that_came_before_a_scans_turn(scans):
     waiting = Batch(scans[:1], "out", overwrite=True, **OPTIONS | {"tv_weight": 2})
     later = read(shutil.copy("out/other.h5", "out/a_scan.h5"))

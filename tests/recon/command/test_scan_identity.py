@@ -1,5 +1,7 @@
 """All that a reader finds in a scan's files is part of a job's identity, or declared harmless."""
 
+# ruff: noqa: F811
+
 import dataclasses
 import os
 import shutil
@@ -19,7 +21,7 @@ from nearhit.scans.frames import Frames
 from nearhit.scans.read.layout import FrameNumbers, Instrument, Layout, Mask, Quantity
 from nearhit.scans.scan import Scan
 from nearhit.state.ledger import Ledger
-from tests.recon.command.test_same_request import TURN, cluster, command, files  # noqa: F401
+from tests.recon.command.asking import TURN, cluster, command, files  # noqa: F401
 
 MASK = "measurement/instrument/detector/pixel_mask"
 VIEWS = np.arange(2 * TURN)
@@ -77,7 +79,7 @@ def with_field(layout, kind, name, change):
 
 
 @pytest.mark.parametrize("kind", CHANGED)
-def test_every_field_of_a_scan_changes_the_id_or_is_declared_harmless(command, kind):  # noqa: F811
+def test_every_field_of_a_scan_changes_the_id_or_is_declared_harmless(command, kind):
     given = command(pixel_size=1.0)
     harmless, layout = HARMLESS.get(kind, {}), given.opened.layout
     SHAPE[:] = layout.projections.stack.shape[1:]
@@ -95,7 +97,7 @@ def test_every_field_of_a_scan_changes_the_id_or_is_declared_harmless(command, k
 
 
 @pytest.fixture
-def masked(command, tmp_path):  # noqa: F811
+def masked(command, tmp_path):
     """A command for a copy of the scan, whose own mask marks these columns."""
 
     def with_mask(*columns):
@@ -133,7 +135,7 @@ def test_the_files_own_mask_makes_another_job_and_volume(masked, first, second):
 
 
 @pytest.mark.parametrize("cluster", ["small"], indirect=True)
-def test_a_masked_job_of_0_6_0_goes_on_only_with_its_mask(cluster, masked):  # noqa: F811
+def test_a_masked_job_of_0_6_0_goes_on_only_with_its_mask(cluster, masked):
     made, cleared = as_0_6_0_made_it(masked(5)), masked()
     record = Ledger(cluster.registry, job := made.store()).read()
     assert made.find() == job != masked(6).find() and made.asked.resuming(job, record)

@@ -30,7 +30,7 @@ from nearhit.scans.scan import Scan
 from nearhit.scans.source import ScanSource
 from nearhit.scans.volumes.reading import Volume, open_volume
 from nearhit.scans.volumes.spec import VolumeSpec
-from nearhit.scans.volumes.target import doubtful_places
+from nearhit.scans.volumes.target import Origin, doubtful_places
 from nearhit.state.ledger import Ledger
 
 
@@ -125,11 +125,11 @@ def has_made(source: ScanSource, options: Options) -> bool:
     """Whether a volume in one of these places came from this very request."""
     folder = OutputFolder(Path(options.out).parent)
     found = (_volumes(VolumeSpec(path, kind, (0, 0, 0))) for path, kind in outputs(options))
-    if not (noted := [(v.labels, folder.request_of(v.job)) for each in found for v in each]):
-        return False
-    with suppress(NearhitError), open_any(source) as scan, given_initial(scan, options) as start:
-        identity = identity_of(scan, options, start[0] if start else None)
-        return any(is_made_from(volume, scan, options, identity, own) for volume, own in noted)
+    with suppress(NearhitError):
+        if noted := [(v.labels, folder.request_of(v.job)) for each in found for v in each]:
+            with open_any(source) as scan, given_initial(scan, options) as start:
+                identity = identity_of(scan, options, start[0] if start else None)
+                return any(is_made_from(v, scan, options, identity, own) for v, own in noted)
     return False
 
 
@@ -149,10 +149,11 @@ def _volumes(spec: VolumeSpec) -> list[_Volume]:
     """Those that lie under this name, or under the names for a doubtful one."""
     found = []
     for place in (spec, *doubtful_places(spec)):
-        if os.path.isfile(place.path) or os.path.isdir(place.path):
-            with suppress(NearhitError), open_volume(place.path) as volume:
-                if volume.run:
-                    found.append(_Volume(place.path, place is not spec, volume.is_whole(), volume))
+        if Origin.at(place.path).run:
+            # A folder that can't be opened has lost slices. A file is open for writing elsewhere.
+            damage = [NearhitError] if os.path.isdir(place.path) else []
+            with suppress(*damage), open_volume(place.path) as volume:
+                found.append(_Volume(place.path, place is not spec, volume.is_whole(), volume))
     return found
 
 

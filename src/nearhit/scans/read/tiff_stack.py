@@ -16,7 +16,7 @@ import tifffile
 
 from nearhit import waits
 from nearhit.errors import NearhitError
-from nearhit.scans.frames import Stack, check_shape, read_at
+from nearhit.scans.frames import MOST_PIXELS, Stack, check_shape, read_at
 from nearhit.scans.read.layout import FrameNumbers
 
 # Each file is read by itself: with these, tifffile would open all that its metadata names.
@@ -45,7 +45,9 @@ class TiffStack(Stack):
     If `oriented`, all must have the same Orientation tag, which `flips` then stands for.
     """
 
-    def __init__(self, files: list[Path], name: str, oriented: bool = False) -> None:
+    def __init__(
+        self, files: list[Path], name: str, oriented: bool = False, most_pixels: int = MOST_PIXELS
+    ) -> None:
         self.name, self.paths = name, list(map(str, files))
         first = inspect(files[0], in_series=len(files) > 1)
         self._held = {files[0]: first}
@@ -59,7 +61,7 @@ class TiffStack(Stack):
         if first.count > 1:
             self._held |= {file: inspect(file) for file in files[1:]}
         counts = [self._held.get(file, first).count for file in files]
-        check_shape(name, sum(counts), *first.shape)
+        check_shape(name, sum(counts), *first.shape, most_pixels)
         self._pages = [
             (file, page) for file, count in zip(files, counts, strict=True) for page in range(count)
         ]

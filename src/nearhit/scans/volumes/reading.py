@@ -122,7 +122,8 @@ def _open_hdf5(path: Path, files: ExitStack) -> tuple[Stack, dict[str, Any]]:
 
 def _most_pixels(description: dict[str, Any]) -> int:
     """In a slice. Any other volume is no wider than a detector."""
-    return _MOST_MOSAIC_PIXELS if "mosaic" in description.get("parameters", ()) else MOST_PIXELS
+    is_mosaic = "parameters" in description and "mosaic" in description["parameters"]
+    return _MOST_MOSAIC_PIXELS if is_mosaic else MOST_PIXELS
 
 
 def _described_dataset(file: Any, path: Path) -> tuple[Any, dict[str, Any]]:
@@ -149,9 +150,10 @@ def _open_tiff(path: Path) -> tuple[Stack, dict[str, Any]]:
     if not slices:
         raise NearhitError(f"{path} holds no TIFF slices")
     described = path / PARAMETERS_FILE
-    stack = tiff.TiffStack(slices, str(path))
     if described.exists():
-        return stack, json.loads(described.read_bytes())
+        description = json.loads(described.read_bytes())
+        return tiff.TiffStack(slices, str(path), most_pixels=_most_pixels(description)), description
+    stack = tiff.TiffStack(slices, str(path))
     with suppress(KeyError, ValueError, TypeError), tifffile.TiffFile(slices[0]) as first:
         labels = first.imagej_metadata or (first.shaped_metadata or [{}])[0]
         return stack, {"coding": json.loads(labels["Info"])["parameters"]}

@@ -254,6 +254,7 @@ def begin(draft: Draft, wanted: VolumeSpec, anew: bool = False, solve: str = "")
             return False
         _check_current(draft)
         if (draft.folder / _LAYOUT).exists() and not is_undamaged(draft):
+            (draft.folder / _LAYOUT).unlink(missing_ok=True)  # unlike `delete`, this may raise
             delete(draft)
         if not (draft.folder / _LAYOUT).exists():
             _create(draft, wanted, solve)
@@ -269,12 +270,16 @@ def is_undamaged(draft: Draft) -> bool:
         claims.withdraw_all(draft.folder)
         if (copy := draft.folder / COMPRESSED).exists():
             draft_files.delete(draft.root, copy.rename(copy.with_name("unchecked")))
-        markers = (draft.written / f"{start}-{stop}" for start, stop in draft.committed())
-        read = (msgspec.msgpack.decode(each.read_bytes(), type=list[Checksum]) for each in markers)
-        stored = StoredVolume(layout.spec, draft.volume, layout.offset)
-        is_same = stored.holds(layout.frame, chain.from_iterable(read))
-        _sync_all(draft.volume)
-        return is_same
+        checksums: list[Checksum] = []
+        for marker in (draft.written / f"{start}-{stop}" for start, stop in draft.committed()):
+            if content := marker.read_bytes():
+                checksums += msgspec.msgpack.decode(content, type=list[Checksum])
+            else:  # a power loss has cut it, so only its own rows are written again
+                with draft_files.opened(draft.root, draft.written, os.O_PATH) as written:
+                    os.unlink(marker.name, dir_fd=written)
+        if StoredVolume(layout.spec, draft.volume, layout.offset).holds(layout.frame, checksums):
+            _sync_all(draft.volume)  # which also forgets the pages that were read
+            return True
     return False
 
 

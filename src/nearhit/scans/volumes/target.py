@@ -1,6 +1,5 @@
 """The place that a volume is named for: what lies there, and whether it may be replaced."""
 
-import fcntl
 import os
 import re
 from collections.abc import Iterator
@@ -124,7 +123,6 @@ def check_replaceable(spec: VolumeSpec, run: str = "", target: Path | None = Non
         raise NearhitError(f"{target} is not a plain file; choose another --out")
     else:
         is_needed = True
-        _refuse_if_in_use(target)
         outputs.refuse_another_kind(target, "h5 volume", "--out")
         if spec.format != "h5" and target.stat().st_size:
             raise NearhitError(
@@ -139,7 +137,7 @@ def check_replaceable(spec: VolumeSpec, run: str = "", target: Path | None = Non
     if is_needed and not _was_given_up(target, spec):
         if not spec.overwrite:
             raise NearhitError(f"{target} already exists; pass --overwrite to replace it")
-        if spec.replaces is not None and _mark(target) not in (spec.replaces, run):
+        if spec.replaces is not None and _mark(target) not in {spec.replaces, run} - {""}:
             raise NearhitError(
                 f"another job has written {spec.path} since this one was submitted; run the "
                 "command again to replace that too"
@@ -152,18 +150,6 @@ def _was_given_up(target: Path, spec: VolumeSpec) -> bool:
     if not (run := spec.parameters.get(ITERATED_AGAIN)):
         return False
     return (there := Origin.at(target)).run == run and not there.iterated_again
-
-
-def _refuse_if_in_use(target: Path) -> None:
-    """HDF5 locks a file that is open for writing, whose changes would be lost."""
-    with suppress(OSError), target.open("rb") as file:
-        try:
-            fcntl.flock(file, fcntl.LOCK_SH | fcntl.LOCK_NB)
-        except BlockingIOError:
-            raise NearhitError(
-                f"{target} is open for writing in a program; close it there, or choose another "
-                "--out"
-            ) from None
 
 
 def _check_folder(target: Path, spec: VolumeSpec) -> bool:
