@@ -59,6 +59,12 @@ def test_a_link_in_place_of_any_part_of_a_draft_is_not_followed(spec, tmp_path, 
     assert contents(victim) == before
 
 
+def test_links_on_the_way_to_the_outputs_folder_are_the_users_own(spec, tmp_path):
+    (tmp_path / "link").symlink_to("out")
+    write_volume(replace(spec, path=str(tmp_path / "link/v")), ROWS)
+    assert value(spec.path) == 1
+
+
 def test_the_room_of_a_draft_that_a_hung_writer_has_open_is_freed(tmp_path):
     draft = begin(spec := spec_at(tmp_path / "v", "h5"))
     with draft.volume.open("r+b") as hung:

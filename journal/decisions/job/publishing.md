@@ -29,4 +29,14 @@ A claim that can't be withdrawn is another user's, and the job then fails and ke
 Copying verified blocks into a fresh draft would have covered links, headers and missing files at once, but needs the volume's room twice, on disks that are often full. So the draft is checked in place, and made anew if anything differs.
 A checksum for each row would not depend on how rows were cut into blocks, but costs a Python call for each line of each slice: 1.5 million for the everyday job. Markers list their blocks instead.
 
-COSTS
+## What it costs
+
+Seconds of CPU for a volume of 512 MiB, written by four threads in strips of 256 KiB with checksums, on a busy machine. Each is the range of two or more medians of three.
+
+| | HDF5 | TIFF | Zarr |
+|---|---|---|---|
+| 0.6.0 | 0.25–0.31 | 0.56–0.64 | 1.49–1.56 |
+| Walking to each file, one folder at a time | 0.32–0.38 | 0.90–1.11 | 2.12–2.17 |
+| Opening it by path, and walking only if the kernel names another | 0.27–0.31 | 0.77–0.87 | 1.60–1.87 |
+
+The checksums themselves are lost in the noise. Checking the whole draft on a resume took 0.5 to 0.9 s, and publishing under 10 ms.

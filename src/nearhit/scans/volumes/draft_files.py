@@ -21,13 +21,14 @@ VOLUME, COMPRESSED = "volume", "compressed"
 def opened(
     root: Path, path: Path, flags: int, opener: Callable[..., int] = os.open
 ) -> Iterator[int]:
-    """The descriptor of an existing file or folder below `root`."""
+    """The descriptor of an existing file or folder below `root`. No flag may change it."""
     try:
-        folder = _open_folder(root, path.parent)
-        try:
-            file = opener(path.name, flags | os.O_NOFOLLOW, dir_fd=folder)
-        finally:
-            os.close(folder)
+        file = opener(path, flags | os.O_NOFOLLOW)
+        if os.readlink(f"/proc/self/fd/{file}") != str(path):  # a link, but perhaps above `root`
+            os.close(file)
+            with ExitStack() as stack:
+                stack.callback(os.close, folder := _open_folder(root, path.parent))
+                file = opener(path.name, flags | os.O_NOFOLLOW, dir_fd=folder)
     except OSError as error:
         if error.errno in (errno.ELOOP, errno.ENOTDIR):
             raise OSError(f"a link or a stray file is in the way of {path}; remove it") from None
