@@ -188,6 +188,14 @@ def test_another_geometrys_lost_save_does_not_displace_ones_own(cluster):
     check(launch(cluster, 1, stirring(3)), 2, 3)
 
 
+def test_a_job_that_begins_again_while_it_is_being_forgotten_stays(cluster, monkeypatch):
+    launch(cluster, 1, stirring(1, then=lambda state: state.finish()))
+    monkeypatch.setattr(endings, "KEPT", 0)
+    monkeypatch.setattr(endings, "discard", lambda *_: launch(cluster, 1, stirring(2)))
+    endings.forget_old_jobs(cluster)
+    assert Ledger(cluster.registry, JOB).read().saved_iteration == 2
+
+
 def test_a_cancel_in_a_copy_of_the_clusters_folder_condemns_nothing(cluster, tmp_path):
     launch(cluster, 1, stirring(2))
     copy = Cluster.open(shutil.copytree(cluster.folder, tmp_path / "copy"))
@@ -249,6 +257,19 @@ def test_a_forked_child_never_sees_an_offloaded_array_change(cluster, tmp_path):
         return [*map(status_of_reading, arrays)]
 
     assert launch(cluster, 1, program, memory="64M", scratch=tmp_path) == [[-signal.SIGSEGV, 0]]
+
+
+def test_a_forked_child_that_leaves_the_block_ends_nothing(cluster):
+    def then(state):
+        state.wait()
+        if not (child := os.fork()):
+            state.__exit__(SystemExit)
+            os._exit(0)
+        os.waitpid(child, 0)
+        state.save(3)
+        assert state.wait() == 3
+
+    check(launch(cluster, 1, stirring(2, then=then)), 0, 2)
 
 
 def test_bands_are_cut_by_the_memory_that_they_span(cluster, tmp_path):
