@@ -378,3 +378,44 @@ def test_a_volume_keeps_its_report_when_another_format_joins_it(scans):
     (folder,) = batch(scans[2:], save_format="zarr", iterations=3)
     (again,), (first,) = batch(scans[2:], save_format="zarr", iterations=3), batch(scans[2:])
     assert (again.report.job, first.report.iterations) == (folder.report.job, 12)
+
+
+@pytest.mark.parametrize("iterations", [40, "auto"])
+def test_a_volume_whose_job_was_steered_is_not_skipped(scans, gate, iterations):
+    def interrupt(_, progress):
+        if progress.saved_iteration:
+            raise KeyboardInterrupt
+
+    options = {"iterations": iterations, "no_cache": True, "save_every": 2}
+    with gate.shut(6), pytest.raises(KeyboardInterrupt):
+        batch(scans[2:], "new", progress=interrupt, **options)
+    (job,) = nearhit.list_jobs(work := "new/other.h5.work")
+    nearhit.set_job(work, job.id, iterations=16)
+    assert states(batch(scans[2:], "new", **options)) == ["done"]
+    (again,) = batch(scans[2:], "new", **options)
+    assert again.state == "failed" and "has 16 iterations" in again.problem
+
+
+def test_an_answer_discards_only_the_volumes_that_it_changes(scans):
+    with open_volume("out/other.h5") as volume:
+        found = {name: volume.parameters[name] for name in ("rotation_axis", "rotation_axis_roll")}
+    for idle in {"beam": "steady"}, {"dead_blocks": "none", "mask": "none"} | found, {}:
+        assert states(batch(scans[2:], **idle)) == ["skipped"], idle
+    for other in {"dead_blocks": "3:9,4:8"}, {"beam": "steady", "tv_weight": 2}:
+        assert states(batch(scans[2:], **other)) == ["failed"], other
+
+
+def test_a_finished_volume_that_is_being_edited_is_not_solved_again(scans):
+    with h5py.File("out/other.h5", "r+") as file:
+        file["notes"] = 1
+        file.flush()
+        assert states(batch(scans[2:], overwrite=True)) == ["failed"]
+    assert states(batch(scans[2:], overwrite=True)) == ["skipped"]
+
+
+def test_overwrite_is_not_for_a_volume_that_came_before_a_scans_turn(scans):
+    waiting = Batch(scans[:1], "out", overwrite=True, **OPTIONS | {"tv_weight": 2})
+    later = read(shutil.copy("out/other.h5", "out/a_scan.h5"))
+    waiting.run(lambda *_: None, lambda _: None)
+    assert "another job has written" in waiting.outcomes[0].problem
+    np.testing.assert_array_equal(read("out/a_scan.h5"), later)
