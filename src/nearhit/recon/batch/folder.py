@@ -2,9 +2,10 @@
 
     names.json   the scan that each name belongs to
     JOB          a digest of the scan's content and the options that this job was made from
+    JOB-DIGEST   another such request, whose answers change nothing for that job's scan
 
-Both are written before a job begins, and a volume names its job. So no crash leaves a volume whose
-origin is unknown.
+The first two are written before a job begins, and a volume names its job. So no crash leaves a
+volume whose origin is unknown.
 """
 
 import os
@@ -18,7 +19,7 @@ from pathlib import Path
 
 import msgspec
 
-from nearhit import outputs, waits
+from nearhit import outputs, ownership, waits
 from nearhit.cluster import cluster_folder, data_folder
 from nearhit.cluster.disk import files, nfs
 from nearhit.errors import NearhitError
@@ -52,7 +53,7 @@ class OutputFolder:
         busy = f"another batch has been choosing names in {self.path} for a minute"
         given = {scan: Owner.of(scan, self.path) for scan in scans}
         with self._explained():
-            files.make_folder(self._records)
+            self._make_records()
             with data_folder.lock(self._records / "lock", busy, patience=60.0):
                 owners = self._read_owners()
                 names = self._choose_names(given, owners)
@@ -76,6 +77,14 @@ class OutputFolder:
         if self.request_of(job) != request:
             with self._explained():
                 self._write(job, request.encode())
+
+    def note_alike(self, job: str, request: str) -> None:
+        with self._explained():
+            if job.isalnum():
+                self._write(f"{job}-{request}", b"")
+
+    def is_alike(self, job: str, request: str) -> bool:
+        return job.isalnum() and os.path.exists(self._records / f"{job}-{request}")
 
     def request_of(self, job: str) -> str | None:
         with self._explained():
@@ -135,8 +144,13 @@ class OutputFolder:
         except (msgspec.DecodeError, UnicodeDecodeError):
             raise NearhitError(f"{path} is damaged; remove it, or choose another folder") from None
 
-    def _write(self, name: str, content: bytes) -> None:
+    def _make_records(self) -> None:
+        """They say which volumes may be skipped, so no other user's are trusted."""
         files.make_folder(self._records)
+        ownership.check_folder(self._records, "choose another folder for the volumes")
+
+    def _write(self, name: str, content: bytes) -> None:
+        self._make_records()
         with files.draft(self._records, content, durable=True) as draft:
             draft.replace(self._records / name)
         files.sync_folder(self._records)
