@@ -18,11 +18,11 @@ _NO_GAIN = (
 
 def exact_unless_reuse_pays(spec: JobSpec, options: Options, nodes: list[Member]) -> JobSpec:
     """The job keeps its id, so a stored run of the same command goes on as it began."""
-    team, problem = nodes[: options.nodes][: spec.most_nodes], spec.problem
-    cached = replace(spec, problem=replace(problem, cache_must_pay=options.cache != "on"))
-    if form_of(PreparedJob.expected(cached), team, options.device) is Form.EXACT:
-        return replace(spec, problem=replace(problem, tolerance=None))
-    return cached
+    team = nodes[: options.nodes][: spec.most_nodes]
+    spec = replace(spec, problem=replace(spec.problem, cache_must_pay=options.cache != "on"))
+    if form_of(PreparedJob.expected(spec), team, options.device) is Form.EXACT:
+        return replace(spec, problem=replace(spec.problem, tolerance=None))
+    return spec
 
 
 def notices(spec: JobSpec, options: Options) -> list[str]:
