@@ -5,7 +5,8 @@
 Each seed draws the dose and the beads' density. The features have 300 millionths of the plate's
 density. Each scan is solved in this process: exactly, and through the cache on each route.
 `incremental` is one machine's default, `whole` its `--cache on`, `rounded` the route between
-machines, and `fast` that on fast links. `resumed` is `rounded` going on from two saves. On a disk,
+machines, and `fast` that within one. `resumed` is `rounded` going on from two saves, and
+`damaged` the same without notice, which drops its debts as a damaged entry does. On a disk,
 `offloaded` takes the place of `rounded`, and `forgetful` that of `incremental`.
 `ended` is `rounded` too, but planned for 80 iterations and then told to end after `--iterations`,
 and `cut-short` is told so as it goes on from a save.
@@ -39,7 +40,8 @@ KINDS = {
     "huge": {"size": 1024, "angles": 384, "slices": 256},
 }
 _NEAR = ("whole", "incremental", "forgetful")
-ROUTES = (*_NEAR, "rounded", "fast", "offloaded", "resumed", "ended", "cut-short", "auto")
+ROUTES = (*_NEAR, "rounded", "fast", "offloaded", "resumed", "damaged")
+ROUTES += ("ended", "cut-short", "auto")
 _USUAL_COUNTS = ("small=400", "deep=120", "cube=60")
 _CONTRAST = 3e-4
 _RESUMED_AFTER = (23, 50)  # iterations
@@ -69,7 +71,7 @@ def solve_on_route(trial: Trial, route: str, cores: int = 1) -> tuple[np.ndarray
         def disturb(iteration: int) -> None:
             if iteration + NOTICE_STEPS in saves:
                 engine.clear_debts()
-            if iteration in saves:
+            if iteration in saves or (route == "damaged" and iteration in _RESUMED_AFTER):
                 engine.stop()
             if planned and iteration == told_at:
                 engine.set_length(0)

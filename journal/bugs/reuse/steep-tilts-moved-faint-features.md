@@ -2,6 +2,7 @@
 summary: At steep tilts, or beside very dense parts, even the data term's last bit moves faint features by up to 19%, so such jobs are exact even under --cache on
 status: fixed
 release: 0.6.0
+replaced: Its rule, by [an-allow-list](../../decisions/reuse/an-allow-list.md)
 ---
 # Steep tilts moved faint features
 

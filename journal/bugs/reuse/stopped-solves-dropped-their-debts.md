@@ -2,6 +2,7 @@
 summary: A resume or a change of length rounded the whole volume and dropped the rounding's debts, which moved faint features by up to 26%
 status: fixed
 release: 0.6.0
+replaced: Its open cases, by [three-more-ways-to-drop-debts](three-more-ways-to-drop-debts.md)
 ---
 # Stopped solves dropped their debts
 

@@ -2,7 +2,7 @@
 summary: Planes cross links as multiples of a scheduled step, less a guess from their trend, in Rice's code, which halves their bytes
 status: stands
 release: 0.6.0
-replaced: Its coder, checksum and first steps, by [a-cheaper-codec](a-cheaper-codec.md)
+replaced: Its coder, checksum and first steps, by [a-cheaper-codec](a-cheaper-codec.md), and its probe of the links, by [one-form-for-each-epoch](../reuse/one-form-for-each-epoch.md)
 ---
 
 # Stepped codes
