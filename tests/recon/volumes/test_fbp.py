@@ -9,6 +9,8 @@ from scipy.ndimage import gaussian_filter
 
 import nearhit
 from nearhit.cluster.launch import local
+from nearhit.lamino.geometry import make_geometry
+from nearhit.recon.job.memory import MemoryNeeds
 from tests.recon.jobs import TILT, command, distance, read, simulate
 
 WIDE = {"sample_width": 1.6}
@@ -138,3 +140,20 @@ def test_three_quarters_of_a_slightly_tilted_turn_give_the_whole_turns_volume(tm
         for end in (150, 200)
     )
     assert distance(middle(part), middle(whole)) < 0.02
+
+
+def test_a_backprojection_that_is_offloaded_gives_the_same_volume(tmp_path):
+    simulate(scan := tmp_path / "scan.h5", size=256, angles=64)
+    job = {"lamino_angle": TILT, "reconstruction_type": "fbp", "nodes": 1, "no_checks": True}
+    job |= {"rotation_axis": 128, "slices": 128}
+    roomy = nearhit.reconstruct(scan, out=tmp_path / "roomy.h5", **job)
+    tight = nearhit.reconstruct(scan, out=tmp_path / "tight.h5", memory="230M", **job)
+    assert np.array_equal(read(tight.volumes[0]), read(roomy.volumes[0]))
+
+
+@pytest.mark.parametrize("nodes", [1, 3])
+def test_a_backprojection_has_a_budget_under_any_limit_from_its_least(nodes):
+    geometry = make_geometry(np.arange(256) * np.pi / 128, TILT, 150, 256)
+    needs = MemoryNeeds.of(geometry, nodes, 4, solves=0)
+    limits = np.linspace(needs.least_memory, needs.useful_memory, 60, dtype=int).tolist()
+    assert {bool(needs.budget(limit, "").window) for limit in limits} == {False, True}

@@ -142,7 +142,7 @@ class Offloading:
             on_disk = max(needs.solver + needs.totals - spare(each) + stack, 0)
             planes = _STACK_CROSSINGS * (needs.usual_misses - stack)
             planes += (each.postponed * needs.usual_misses + bool(each.postponed) * stack) // 2
-            written = 1 + needs.totals / (needs.solver + needs.totals)  # with the mirror
+            written = 1 + needs.totals / max(needs.solver + needs.totals, 1)  # with the mirror
             return planes + on_disk * (1 + written / (1 + each.postponed))
 
         def thickest(postponed: int, resident: bool) -> _Pass:
@@ -220,7 +220,7 @@ class Offloading:
         stack, streams = stack + spare, streams and streams + spare
         rows_kept = arrays // self._row if needs.cached else needs.rows
         setting_up = room - kernels - data
-        # By the end the entries are gone, and only a refill's planes travel whole.
+        # By the end the entries are gone. Only a refill needs every thread's lanes for whole planes.
         ending = setting_up - min(arrays, needs.solver * min(rows_kept, needs.rows) // needs.rows)
         measuring = self._setup_on_disk if needs.fill else needs.setup_thread
         setup = max(min(setting_up // self._setup_on_disk, needs.cores), 1)
