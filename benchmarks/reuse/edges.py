@@ -45,7 +45,7 @@ def draw(seed: int) -> tuple[Case, str]:
     if route in _HALVES:
         drawn |= {"tilt": one_of(10, 20, 35), "slices": 64, "iterations": one_of(60, 80, 120)}
     else:
-        drawn |= {"tilt": one_of(0, 6, 12, 20, 30, 45), "slices": one_of(32, 48, 64)}
+        drawn |= {"tilt": one_of(5, 8, 12, 20, 30, 45), "slices": one_of(32, 48, 64)}
         drawn |= {"tv": one_of(1, 1, 0.3), "iterations": one_of(80, 80, 120, 200)}
         drawn["nonnegative"] = one_of(True, False)
     return Case(sample, size, **drawn), route

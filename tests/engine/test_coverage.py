@@ -54,13 +54,13 @@ ROUNDED = {
         scan("beads", tilt=45, bright=17, contrast=0, slices=24),
         {"tilt": 45, "range_if_steep": 12},
     ),
-    "untilted, wide": Job(
-        scan("matrix", 64, tilt=0, width=1.5, arc=180),
-        {"tilt": 0, "wide": True, "outline": 96},
+    "nearly level, wide": Job(
+        scan("matrix", 64, tilt=5, width=1.5, arc=180),
+        {"tilt": 5, "wide": True, "outline": 96},
         {"sample_width": 96, "beam": "steady"},
     ),
     "noisy": Job(scan("chip", dose=120), {"tv_strength": 0.1}),
-    "few views": Job(scan("matrix", dose=5e3, angles=12), {"tv_strength_if_sparse": 0.02}),
+    "few views": Job(scan("matrix", dose=5e3, angles=12), {"tv_strength_if_loose": 0.02}),
     "weak TV, no floor": Job(
         scan("well", contrast=0.05, blur=1),
         {"tv_weights": 0.3, "nonnegative": False},
@@ -217,6 +217,8 @@ def test_every_option_of_recon_is_known_to_the_rule_or_leaves_the_iterations_alo
         ({"tv_weights": (0.2, 1.0)}, {}),
         ({"tv_weights": (1.0, 1.5)}, {}),
         ({"tilt": -50}, {}),
+        ({"tilt": 4}, {}),
+        ({"nonnegative": False, "noise": 0.03}, {}),
         ({"iterations": 201}, {}),
         ({"angles": tuple(np.arange(40) * np.pi / 20), "noise": 0.03}, {}),
         ({}, {"sharpest": 6.0}),

@@ -37,14 +37,14 @@ MOST_ITERATIONS = 200
 _BESIDE_DENSE_PARTS = "beside parts that are far denser than the rest"
 
 ROUNDING: Mapping[str, Span] = {
-    "tilt": Span(0, 45.5, "at a tilt over 45°"),
+    "tilt": Span(4.99, 45.5, "at a tilt under 5° or over 45°"),
     "range": Span(0, 28, _BESIDE_DENSE_PARTS),
     "range_if_steep": Span(0, 12, _BESIDE_DENSE_PARTS),
     "hidden": Span(0, 0.002, "in a light body that the noise or the dense parts may hide"),
     "lightest_part": Span(0, 1),
     "tv_weights": Span(0.3, DEFAULT_TV_WEIGHT, "at a --tv-weight over 1 or under 0.3"),
     "tv_strength": Span(0, 0.1, "in so noisy a scan"),
-    "tv_strength_if_sparse": Span(0, 0.02, "in a noisy scan of few views, or of under half a turn"),
+    "tv_strength_if_loose": Span(0, 0.02, "in a noisy scan that lacks views or the floor at zero"),
     "weighting": Span(DEFAULT_WEIGHTING, DEFAULT_WEIGHTING, "at any --weighting but 0.5"),
     "blur": Span(0, 0, "under --detector-blur"),
     "rim": Span(0, 0, "under --detector-blur"),
@@ -77,6 +77,7 @@ def values_of(problem: Problem, survey: Survey, is_approximate: bool = False) ->
     fields, shades = asdict(problem), survey.shades
     tilt, densest = abs(math.degrees(problem.geometry.tilt)), max(shades.densest, shades.sharpest)
     unevenness = _share(densest, shades.faintest)
+    is_loose = lacks_views(problem.geometry) or not problem.nonnegative
     return {
         **asdict(fields.pop("geometry")),
         **fields,
@@ -86,7 +87,7 @@ def values_of(problem: Problem, survey: Survey, is_approximate: bool = False) ->
         "hidden": shades.hidden and _share(shades.hidden, shades.mean),
         "lightest_part": shades.lightest_part,
         "tv_strength": (strength := tv_strength(survey, problem.tv_weights)),
-        "tv_strength_if_sparse": strength * lacks_views(problem.geometry),
+        "tv_strength_if_loose": strength * is_loose,
         "is_approximate": is_approximate,
     }
 

@@ -6,7 +6,6 @@ The problem, its survey and the team decide, and never a clock.
 import os
 
 from nearhit.engine.coverage import HALF_FLOATS, ROUNDING, first_outside, values_of
-from nearhit.engine.error_limits import is_level
 from nearhit.engine.form import Form
 from nearhit.engine.incremental import stiff_planes
 from nearhit.engine.problem import Problem
@@ -44,7 +43,7 @@ def choose_form(
         return Form.EXACT
     if not problem.cache_must_pay:
         return Form.LEDGERS
-    if fastest is Form.LEDGERS and _is_large(g, _LEAST_WIDTH_OVER_SOCKETS) and not is_level(g):
+    if fastest is Form.LEDGERS and _is_large(g, _LEAST_WIDTH_OVER_SOCKETS):
         return Form.LEDGERS
     has_halves = fastest is Form.INCREMENTS and device == "cpu" and problem.tolerance > 0
     pays = _is_large(g, _LEAST_WIDTH) and stiff_planes(g) <= _MOST_STIFF * g.convolved_planes

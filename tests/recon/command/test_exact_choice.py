@@ -159,7 +159,7 @@ def test_a_short_job_on_one_machine_is_solved_exactly(tmp_path):
     assert says_so(run) and not run.lookups
 
 
-@pytest.mark.parametrize(("tilt", "cache"), [(0, "on"), (20, "auto")])
+@pytest.mark.parametrize(("tilt", "cache"), [(6, "on"), (20, "auto")])
 def test_a_short_job_over_sockets_is_rounded_and_keeps_features_under_the_noise(
     tilt, cache, tmp_path, monkeypatch
 ):

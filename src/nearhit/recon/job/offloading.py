@@ -220,7 +220,7 @@ class Offloading:
         stack, streams = stack + spare, streams and streams + spare
         rows_kept = arrays // self._row if needs.cached else needs.rows
         setting_up = room - kernels - data
-        # By the end the entries are gone. Only a refill needs every thread's lanes for whole planes.
+        # By the end the entries are gone. Only a refill needs a lane for every thread.
         ending = setting_up - min(arrays, needs.solver * min(rows_kept, needs.rows) // needs.rows)
         measuring = self._setup_on_disk if needs.fill else needs.setup_thread
         setup = max(min(setting_up // self._setup_on_disk, needs.cores), 1)
