@@ -1,5 +1,8 @@
 """Nodes that solve one split problem."""
 
+import threading
+from concurrent.futures import ThreadPoolExecutor
+
 import numpy as np
 
 from tests.cache.thread_groups import Threads
@@ -36,6 +39,13 @@ class Node(Threads):
                 ):
                     theirs[p] = part
         self._barrier.wait()
+
+
+def on_nodes(work):
+    board, barrier = [None] * (len(CUTS) - 1), threading.Barrier(len(CUTS) - 1, timeout=30)
+    with ThreadPoolExecutor(len(board)) as pool:
+        groups = [Node(rank, board, barrier) for rank in range(len(board))]
+        return list(pool.map(work, groups, map(slice, CUTS, CUTS[1:])))
 
 
 def fista(normal, data, _):

@@ -1,17 +1,20 @@
 """Chunks of a linear operator that change client."""
 
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack
+from threading import Barrier
 
 import numpy as np
 import pytest
 
 import nearhit
+from nearhit.cache.client import Cache
 from nearhit.cache.linear import handover
 from nearhit.cache.linear.places import Places
 from nearhit.cache.remote.fetch import SOCKETS_ONLY_VARIABLE
 from nearhit.cache.remote.notes import Notes
 from nearhit.cluster.launch import local
-from tests.cache.chunks import CHUNKS, DECLARED, ITERATIONS, exactly, normal, solve
+from tests.cache.chunks import CHUNKS, DECLARED, ITERATIONS, TRUTH, exactly, normal, solve
 from tests.cache.remote_rig import paused
 from tests.cache.solvers import drift
 from tests.cache.storage_rig import eventually, scrape
@@ -36,7 +39,9 @@ def hits(cluster, monkeypatch, request):
     for module in ("notes", "cluster_side"):
         monkeypatch.setattr(f"nearhit.cache.remote.{module}.PATIENCE", 10.0)
 
-    def run(chance, differs=lambda client: {}, name=lambda client: None):
+    def run(
+        chance, differs=lambda client: {}, name=lambda client: None, tick=lambda: None, truth=TRUTH
+    ):
         options = {"job": request.node.name, "geometry": chance, "tolerance": 0.1}
         options["cost_rule"] = False
         owners, random = np.arange(CHUNKS) % CLIENTS, np.random.default_rng(0)
@@ -57,9 +62,9 @@ def hits(cluster, monkeypatch, request):
                 for i in range(CLIENTS)
             ]
             operators = [c.linear(normal, **DECLARED, name=name(i)) for i, c in enumerate(caches)]
-            x = solve(many, lambda: [cache.next_iteration() for cache in caches])
+            x = solve(many, lambda: [*map(Cache.next_iteration, caches), tick()], truth=truth)
             stats = [cache.stats() for cache in caches]
-        assert drift(x, solve(exactly)) < 0.002
+        assert drift(x, solve(exactly, truth=truth)) < 0.002
         assert max(each["store"]["entries"] for each in stats) <= 4 * CHUNKS
         return [sum(each[name] for each in stats) for name in ("hits_local", "hits_remote")]
 
@@ -90,6 +95,20 @@ def test_nothing_follows_a_chunk_into_another_scope(hits, what):
         assert hits(1, name=str) == [0, 0]
     else:
         assert hits(1, lambda client: {what: f"other {client}"}) == [0, 0]
+
+
+def test_two_like_solves_under_one_job_take_nothing_from_each_other(hits, caplog):
+    together, second = Barrier(2, timeout=60), TRUTH.copy()
+    second[:, 0] += 0.01
+    with ThreadPoolExecutor(2) as pool:
+        both = pool.map(lambda truth: hits(0.2, tick=together.wait, truth=truth), [TRUTH, second])
+        assert [remote for _, remote in both] == [0, 0]
+    assert any("several solves under one `job`" in each for each in caplog.messages)
+
+
+def test_solves_in_turn_under_one_job_keep_their_hits(hits, caplog):
+    (_, first), (_, second) = hits(0.2), hits(0.2)
+    assert second > 0.9 * first > 0 and not caplog.messages
 
 
 def test_each_note_replaces_the_last(hits, cluster):

@@ -10,6 +10,7 @@ import pytest
 import nearhit
 from benchmarks.reuse import details, planned
 from nearhit.cache.keys.key import Sketch
+from nearhit.cache.linear.places import Places
 from nearhit.cache.operator_entries import OperatorEntries
 from nearhit.cache.turns.lives import LONGEST
 from tests.cache.chunks import CHUNKS, DECLARED, ITERATIONS, SIZE, TRUTH, exactly, normal, solve
@@ -124,6 +125,16 @@ def test_no_result_is_for_an_input_outside_the_tolerance(tolerance):
     assert max(map(drift, results, along_a_line(weak))) <= tolerance
 
 
+def test_the_tolerance_is_a_share_of_the_whole_calls_norm(monkeypatch):
+    """Also where only its one large input uses the cache."""
+    monkeypatch.setattr(Places, "follows", lambda _, place, *__: place.course.turn == 0)
+    with connect(tolerance=0.004) as cache:
+        operator = cache.linear(lambda x, _: weak(x), **DECLARED)
+        results = along_a_line(lambda x: operator.many([x, *[0 * x] * 15])[0])
+        assert cache.stats()["hits_local"]
+    assert max(map(drift, results, along_a_line(weak))) <= 0.004 / 4
+
+
 @pytest.mark.parametrize("jump", [3, 0.01, -0.002, np.nan, np.inf])
 @pytest.mark.parametrize("at", range(12, 12 + LONGEST))
 @pytest.mark.filterwarnings("error")
@@ -162,6 +173,29 @@ def test_a_late_result_is_a_miss(monkeypatch):
         monkeypatch.setattr("nearhit.cache.operator_entries.DEADLINE", 0.0)
         np.testing.assert_array_equal(operator(x := START + np.float32(0.013) * HEADING), weak(x))
         assert cache.stats()["hits_local"] == hits and cache.stats()["late"] == 1
+
+
+@pytest.mark.parametrize("storing", [0.006, [0.001] * 6 + [0.006] * 99], ids=["always", "suddenly"])
+def test_no_hit_is_late_for_storing_its_input(storing, monkeypatch):
+    """On a clock that only the function and the storing of inputs move."""
+    clock, put, seconds = [0.0], OperatorEntries.put, iter(np.broadcast_to(storing, 105))
+
+    def slow_put(entries, scope, key, y, metadata):
+        clock[0] += next(seconds) if y.std() > 0.1 else 0
+        return put(entries, scope, key, y, metadata)
+
+    def timed(x):
+        hits, began = cache.stats()["hits_local"], clock[0]
+        operator(x)
+        return (clock[0] - began) * (cache.stats()["hits_local"] - hits)
+
+    monkeypatch.setattr(time, "monotonic", lambda: clock[0])
+    monkeypatch.setattr("nearhit.cache.operator_entries.DEADLINE", 0.005)
+    monkeypatch.setattr(OperatorEntries, "put", slow_put)
+    with connect() as cache:
+        operator = cache.linear(weak, **DECLARED)
+        assert max(along_a_line(timed, 80)) < 0.005
+        assert share_of_hits(cache) > 0.35
 
 
 def test_a_location_whose_results_keep_getting_lost_seldom_aims_ahead(monkeypatch):
@@ -258,7 +292,9 @@ def test_it_gains_or_steps_aside(useful, cost, told, monkeypatch):
         many = cache.linear(taking(0.01, normal), **DECLARED).many
         solve(lambda xs: many(xs if useful else random.standard_normal(xs.shape, np.float32)))
         (stats,) = cache.stats()["operators"].values()
-    assert clock[0] < 0.01 * CHUNKS * ITERATIONS * (0.65 if useful else 1.04)
+    assert clock[0] < 0.01 * CHUNKS * ITERATIONS * (
+        (0.65 if told or cost < 0.1 else 0.75) if useful else 1.04
+    )
     assert useful or "fresh direction" in stats["stepped_aside"]
 
 

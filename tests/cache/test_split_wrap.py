@@ -1,8 +1,5 @@
 """`split_operator(...).wrap`, with threads as the nodes. The examples' tests run it under MPI."""
 
-import threading
-from concurrent.futures import ThreadPoolExecutor
-
 import numpy as np
 import pytest
 
@@ -10,7 +7,7 @@ import nearhit
 from benchmarks.reuse.families import SPLIT_FAMILIES, Setting, measure
 from benchmarks.reuse.solvers import FAMILIES
 from tests.cache.solvers import COARSE
-from tests.cache.split_nodes import CUTS, NX, NY, OPERATORS, PLANES, Node, distance, fista
+from tests.cache.split_nodes import NX, NY, OPERATORS, PLANES, distance, fista, on_nodes
 
 TRUTH = np.random.default_rng(2).random((PLANES, NY, NX // 2, 2), np.float32).view("F")[..., 0]
 STEADY = {"solver": "fixed-step", "detail": COARSE}
@@ -37,13 +34,6 @@ def ista(normal, data, _):
 def connect(**options):
     options = {"tolerance": 0.1, "iterations": 80, "cost_rule": False} | options
     return nearhit.connect(None, job="j", geometry={}, memory=1 << 24, **options)
-
-
-def on_nodes(work):
-    board, barrier = [None] * (len(CUTS) - 1), threading.Barrier(len(CUTS) - 1, timeout=30)
-    with ThreadPoolExecutor(len(board)) as pool:
-        groups = [Node(rank, board, barrier) for rank in range(len(board))]
-        return list(pool.map(work, groups, map(slice, CUTS, CUTS[1:])))
 
 
 @pytest.mark.parametrize("truth", [TRUTH, TRUTH.real.copy()], ids=["complex", "real"])
@@ -86,6 +76,45 @@ def test_nodes_that_declare_unlike_steps_and_details_go_by_the_strictest():
     assert unlike == hits(lambda rank: {"step": 1, "momentum": False, "detail": 3}) != {0}
     cautious = hits(lambda rank: {"step": 1, "momentum": rank == 2, "detail": 3})
     assert cautious == hits(lambda rank: {"step": 1, "momentum": True, "detail": 3}) != unlike
+
+
+def test_a_spread_that_some_nodes_omit_is_at_least_the_number_of_locations():
+    def solved(spreads):
+        def node(group, rows):
+            with connect() as cache:
+                declared = {"step": 1, "momentum": False, "spread": spreads[group.rank]}
+                split = cache.split_operator("planes", group, detail=0.1, **declared)
+                return ista(split.wrap(operate), (np.array(OPERATORS) @ TRUTH.real)[:, rows], None)
+
+        return np.concatenate(on_nodes(node), 1)
+
+    np.testing.assert_array_equal(solved([None, None, None, 1]), solved([None] * 4))
+
+
+@pytest.mark.parametrize("options", [{"cost_rule": False}, {"tolerance": 0}], ids=str)
+@pytest.mark.parametrize("declared", [{"step": 1, "momentum": False, "detail": 0.1}, STEADY])
+def test_nodes_decide_alike_although_one_gives_an_option_that_others_omit(declared, options):
+    data = np.array(OPERATORS) @ TRUTH.real
+
+    def node(group, rows):
+        is_odd, usual = group.rank == 3, {"cost_rule": "cost_rule" in options}
+        with connect(**options if is_odd else usual) as cache:
+            split = cache.split_operator("planes", group, **declared)
+            return ista(split.wrap(operate), data[:, rows], None), cache.stats()["lookups"]
+
+    pieces, lookups = zip(*on_nodes(node), strict=True)
+    assert len(set(lookups)) == 1
+    assert distance(np.concatenate(pieces, 1), ista(lambda x: OPERATORS @ x, data, None)) < 0.01
+
+
+def test_nodes_that_announce_other_lengths_are_all_refused():
+    def node(group, rows):
+        with connect(iterations=80 + (group.rank == 2)) as cache:
+            split = cache.split_operator("planes", group, step=1, momentum=True, detail=1)
+            with pytest.raises(nearhit.NearhitError, match=r"other `iterations=`.* on rank 2"):
+                split.wrap(operate)(TRUTH[:, rows])
+
+    on_nodes(node)
 
 
 def test_repeats_are_told_apart_although_a_node_has_the_same_rows_in_each():

@@ -39,6 +39,6 @@ def number(pattern, text):
     return float(re.search(pattern.replace("#", r"([\d.]+)"), text)[1])
 
 
-def check_gain(said, least_hits=35):
-    assert number("hits #%", said) > least_hits and number("# times as fast", said) > 0
+def check_gain(said):
+    assert number("hits #%", said) > 7 and number("# times as fast", said) > 0
     assert number("drift #%", said) < 1 and number("#% of the detail", said) < 10

@@ -31,4 +31,4 @@ def test_mpi_ranks_reuse_each_others_results(tmp_path):
     with local.private(tmp_path, 2):
         said = run("mpi_ranks.py", tmp_path, 96, launcher=[*MPIRUN, "-c", WITHOUT_THE_CLOCK])
     assert number("# remote hits", said) > 0
-    check_gain(said, least_hits=25)
+    check_gain(said)

@@ -11,7 +11,7 @@ from typing import Any, Self, cast, overload
 
 import numpy as np
 
-from nearhit.cache.context import UNCHARGED, Context
+from nearhit.cache.context import UNCHARGED, Context, Group
 from nearhit.cache.keys.geometry import identity_of, seed_of
 from nearhit.cache.keys.key import FOLDS, Sketch
 from nearhit.cache.linear.calls import Calls
@@ -22,7 +22,7 @@ from nearhit.cache.operator_entries import OperatorEntries
 from nearhit.cache.policy.counts import Counts
 from nearhit.cache.policy.declaration import DETAIL, Declaration, declare, positive_number
 from nearhit.cache.split.function import SplitFunction
-from nearhit.cache.split.group import Group, OneNode
+from nearhit.cache.split.group import OneNode, gathered, strictest
 from nearhit.cache.split.operator import SplitOperator
 from nearhit.cache.store import EntryStore
 from nearhit.cache.turns.lives import Lives
@@ -96,6 +96,7 @@ class Cache:
     def __init__(self, context: Context) -> None:
         self._context = context
         self._operators: dict[str, Operator | Linear | SplitOperator | SplitFunction] = {}
+        self._thread = threading.local()  # with the `marks` that each has made
         self._was_full = False
         self._groups: list[MpiGroup] = []
         self._lock = threading.Lock()
@@ -176,7 +177,7 @@ class Cache:
                 raise NearhitError(f"the operator {name!r} has already been declared")
             calls = Calls(OperatorEntries(self._context, Declaration(name)), lives)
             operator = self._operators[name] = Linear(name, function, calls)
-            self._catch_up(operator)
+            self._join_solve(operator)
         return operator
 
     @overload
@@ -213,7 +214,7 @@ class Cache:
         options.pop("channels", None)
         context = self._context
         make: Callable[..., Any]
-        if "step" in options or "momentum" in options:
+        if is_planned := "step" in options or "momentum" in options:
             if locations is not None:
                 raise NearhitError("step= needs a split operator's `wrap`: leave out `locations`")
             make = partial(_planned_split, context, name, _lives(context, **options))
@@ -228,7 +229,7 @@ class Cache:
         operator = SplitFunction(name, group, make) if locations is None else make(locations)
         with self._lock:
             self._operators[name] = operator
-            self._catch_up(operator)
+            (self._join_solve if is_planned else self._catch_up)(operator)
         return operator
 
     def _has_room(self) -> bool:
@@ -245,12 +246,26 @@ class Cache:
         for _ in range(self._context.store.iteration):
             operator.next_iteration()
 
+    def _join_solve(self, operator: Linear | SplitOperator | SplitFunction) -> None:
+        """Tell a new operator with lives how far this thread's solve has come, if that is known."""
+        length = len(self._context.iterations or ())
+        for _ in range(vars(self._thread).get("marks", 0) % length if length else 0):
+            operator.next_iteration()
+
     @untraced
     def next_iteration(self) -> None:
-        """Say that the solver has finished an iteration."""
+        """Say that the solver has finished an iteration.
+
+        A thread that uses some `linear` or split operators ends only theirs.
+        """
+        self._thread.marks = vars(self._thread).get("marks", 0) + 1
         with self._lock:
-            for operator in self._operators.values():
-                operator.next_iteration()
+            every = list(self._operators.values())
+            driven = [each for each in every if isinstance(each, Linear | SplitFunction)]
+            others = {each for each in driven if not each.is_this_threads()}
+            for operator in every:
+                if operator not in others or len(others) == len(driven):
+                    operator.next_iteration()
             self._context.store.next_iteration()
 
     @untraced
@@ -269,7 +284,7 @@ class Cache:
     @untraced
     def close(self) -> None:
         """Raises, once closed, if reused results may have sent the solve off course."""
-        self._context.store.close()
+        self._close_store()
         while self._groups:
             self._groups.pop().close()
         with ExitStack() as stack:  # all are finished, so that closing again raises nothing
@@ -283,7 +298,14 @@ class Cache:
         if kind is None:
             self.close()
         else:  # that error is why the solver stopped
-            self._context.store.close()
+            self._close_store()
+
+    def _close_store(self) -> None:
+        with ExitStack() as stack:
+            stack.callback(self._context.store.close)
+            for operator in list(self._operators.values()):
+                if isinstance(operator, Linear):
+                    operator.leave_cluster()
 
 
 def _lives(
@@ -313,10 +335,9 @@ def _planned_split(
     context: Context, name: str, lives: Lives, group: Group, *layout: object, **more: object
 ) -> Calls:
     """Collective. The nodes must decide alike, so the strictest declaration counts."""
-    own = lives.step, lives.momentum, lives.spread, -lives.detail, -lives.tolerance
-    table = group.allreduce(np.outer(np.arange(group.size) == group.rank, own))
-    lives.step, momentum, lives.spread, detail, tolerance = table.max(0).tolist()
-    lives.momentum, lives.detail, lives.tolerance = bool(momentum), -detail, -tolerance
-    calls = Calls(OperatorEntries(context, Declaration(name)), lives, group.allreduce, group.size)
-    calls.warns = group.rank == 0
-    return calls
+    context = strictest(group, context, name)
+    own = lives.step, lives.momentum, lives.spread, not lives.is_spread_told, -lives.detail
+    lives.step, momentum, lives.spread, is_untold, detail = gathered(group, own).max(0).tolist()
+    lives.momentum, lives.detail, lives.tolerance = bool(momentum), -detail, context.tolerance
+    lives.is_spread_told = not is_untold
+    return Calls(OperatorEntries(context, Declaration(name)), lives, group)

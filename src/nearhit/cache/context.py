@@ -1,13 +1,29 @@
-"""What the operators of one client share."""
+"""What the operators of one client share, and what a split one knows of other clients."""
 
 import threading
 from dataclasses import dataclass, field
+from typing import Protocol
+
+import numpy as np
 
 from nearhit.cache.keys.key import Sketch
 from nearhit.cache.store import EntryStore
 
 UNCHARGED = 64
 """Operators, and locations, that even a client with no memory for results may have."""
+
+
+class Group(Protocol):
+    """The nodes of a job. Every node makes the same calls in the same order."""
+
+    @property
+    def rank(self) -> int: ...
+
+    @property
+    def size(self) -> int: ...
+
+    def allreduce(self, values: np.ndarray, /) -> np.ndarray:
+        """The sum over nodes, with the same bits on each."""
 
 
 @dataclass(frozen=True)

@@ -261,7 +261,9 @@ def private(holder: list[Any], owner: bool = False) -> Any:
 
 
 def read_only(array: np.ndarray) -> np.ndarray:
-    """A view of a contiguous array that can't be made writeable."""
+    """A view that lies as the array does, and can't be made writeable."""
+    if not array.flags.c_contiguous:
+        return np.asarray(array.data.toreadonly())
     memory = as_bytes(array).data.toreadonly()
     return np.frombuffer(memory, array.dtype).reshape(array.shape)
 

@@ -2,7 +2,8 @@
 
 After each call, the owner leaves a note in the index. The next owner asks for the notes of all its
 new chunks at once, and decides as the last would have. A note is only advice: its entries are
-checked like any others, its keys must lead on to the new input, and without it the call misses.
+checked like any others, its keys must lead on to the new input, a roll call must show that it is of
+the same solve, and without it the call misses.
 
 A note and then its result take two round trips, which a lookup seldom has time for. So a thread
 brings both while the chunks that have stayed are computed. Nobody waits for it beyond a deadline.
@@ -11,12 +12,13 @@ brings both while the chunks that have stayed are computed. Nobody waits for it 
 import math
 import threading
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
 
 import msgspec
 import numpy as np
 
 from nearhit.cache.linear.places import Place
+from nearhit.cache.linear.roll_call import RollCall
 from nearhit.cache.local.clock import unhindered
 from nearhit.cache.local.entry import Entry
 from nearhit.cache.operator_entries import OperatorEntries, deadline_for
@@ -67,10 +69,10 @@ class _Errand:
         if not in_background(run):
             self._idle.set()
 
-    def join(self) -> float:
-        """Wait for as long as a lookup may. Returns the seconds that its tasks have cost."""
+    def join(self, used: float = 0.0) -> float:
+        """Wait as long as a lookup may that has `used` some seconds. Returns its tasks' cost."""
         began, now = unhindered(), time.monotonic()
-        self._idle.wait(_WAITING * (deadline_for(now) - now))
+        self._idle.wait(_WAITING * (deadline_for(now) - now - used))
         worked, self._worked = self._worked, 0.0
         return max(unhindered() - began, worked) + worked  # the other end works as long
 
@@ -82,8 +84,11 @@ Arrivals = list[tuple[int, _Note] | None]
 class Handover:
     """One operator's notes. They are left only while chunks move, and others' notes arrive."""
 
-    def __init__(self, entries: OperatorEntries, release: Callable[[Place], None]) -> None:
-        self._release = release
+    def __init__(
+        self, entries: OperatorEntries, release: Callable[[Place], None], first: int
+    ) -> None:
+        """`first` is the number of the solve's first call."""
+        self._release, self._roll_call = release, RollCall(entries, first)
         self._entries, self._store = entries, entries.context.store
         self._moved_at = -math.inf
         self._in_vain: set[int] = set()  # calls that have asked since a note last came
@@ -95,19 +100,38 @@ class Handover:
             self._moved_at = now
 
     def is_active(self, now: int) -> bool:
-        return self._resume <= now <= self._moved_at + _REMEMBERED
+        is_moving = self._resume <= now <= self._moved_at + _REMEMBERED
+        return is_moving and not self._roll_call.is_contested
+
+    def end_call(self, places: Iterable[Place], now: int) -> float:
+        """Answer any roll call, whether or not chunks move. Returns the seconds for that."""
+        if not self._roll_call.is_due(now):
+            return 0.0
+        began = unhindered()
+        self._roll_call.claim([place.name for place in places if place.called == now], now)
+        return unhindered() - began
+
+    def close(self, places: Iterable[Place]) -> None:
+        """Remove this client's notes and claims, which a later solve would find."""
+        notes: list[Change] = [(p.scope, None, p.note) for p in places if p.note is not None]
+        if (changes := notes + self._roll_call.withdrawn()) and (remote := self._store.remote):
+            remote.notes.write(changes)[1]()
 
     def ask(self, places: list[Place], now: int, worth: float) -> Arrivals:
         """Send for the notes of these, and their results. A hit would save `worth` seconds."""
         arrivals: Arrivals = [None] * len(places)
         scopes, remote = [place.scope for place in places], self._store.remote
+        names = [place.name for place in places]
 
         def bring() -> None:
             assert remote
             entries: list[Entry] = []
-            for i, found in enumerate(remote.notes.latest(scopes)):
-                if found and (note := self._checked(found, scopes[i], now)):
-                    arrivals[i] = found.id, note
+            found = remote.notes.latest(scopes + self._roll_call.scopes(names, now))
+            vouched = [self._roll_call.vouches(claims or []) for claims in found[len(scopes) :]]
+            for i, notes in enumerate(found[: len(scopes)]):
+                is_ours = notes and vouched[i] and not self._roll_call.is_contested
+                if is_ours and (note := self._checked(notes[0], scopes[i], now)):
+                    arrivals[i] = notes[0].id, note
                     entries += filter(None, (note.result, note.before))
             remote.fetch_whole(entries, worth)
 
@@ -125,6 +149,9 @@ class Handover:
             self._release(place)
             if note:
                 place.result_key, *place.path = (np.frombuffer(k, np.float32) for k in note.keys)
+                if note.course.norm is None:
+                    note.course.norm = place.course.norm
+                    note.course.measured_for = place.course.measured_for
                 place.course, place.followed, place.note = note.course, note.call, number
                 place.result, place.before = note.result, note.before
                 place.seconds = note.seconds
@@ -134,7 +161,7 @@ class Handover:
             self._in_vain, self._resume = set(), (now // _REST + 1) * _REST
         return spent
 
-    def leave(self, places: list[Place], now: int) -> float:
+    def leave(self, places: list[Place], now: int, used: float = 0.0) -> float:
         """Replace the notes of these. One that was not followed in call `now` gets none."""
         began, remote = unhindered(), self._store.remote
         if not (remote and self._leaving.is_idle):
@@ -144,7 +171,7 @@ class Handover:
         for place, note in zip(places, ids, strict=True):
             place.note = note
         self._leaving.start(send)
-        return unhindered() - began + self._leaving.join()
+        return unhindered() - began + self._leaving.join(used)
 
     def _checked(self, found: Entry, scope: bytes, now: int) -> _Note | None:
         """The note, if it is of the last call and makes sense."""
@@ -161,6 +188,7 @@ class Handover:
             and all(len(key) == size for key in (*note.keys, *(e.key_bytes for e in entries)))
             and 1 <= min(course.life, course.longest) <= max(course.life, course.longest) <= LONGEST
             and course.losses >= 0
+            and (course.norm or 0.0) >= 0
             and course.due < now + LONGEST
             and 0 <= note.seconds < math.inf
             and all(e.scope == scope and e.is_intact() for e in entries)

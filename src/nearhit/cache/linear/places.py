@@ -21,6 +21,9 @@ _FIRST_RATE = 1e9  # and its bytes a second
 _KEYS = 2.0  # times the expected cost of a miss, of which a key is about a fifteenth
 _SHORTEST_REST = 4  # calls
 _STALL = 3.0  # times the usual cost of a miss: a call that takes longer has lost its core
+_MEASURING = 2.0  # times the budget's advance, that norms may cost beyond what hits have saved
+_PROBES = 5  # calls that a norm usually takes
+_REPAYING = 16  # calls that must be left for a location's hits to repay the measuring of its norm
 _ADAPTING = 0.1
 _NEVER = 1 << 30  # calls
 
@@ -30,6 +33,7 @@ class Place:
     """One location. Its keys and entries are of this node's rows, if the inputs are split."""
 
     course: Course
+    name: Hashable = None
     called: int = -_NEVER
     """The last call that this client had it in."""
     followed: int = -_NEVER
@@ -52,7 +56,10 @@ class Place:
     schedule: ProbeSchedule = field(default_factory=ProbeSchedule)
     seconds: float = 0.0  # of its function
     size: float = 0.0  # bytes
+    keeping: float = 0.0  # seconds that storing its input took last
     is_charged: bool = False
+    is_busy: bool = False
+    """Whether a call of it is under way."""
     hindrance: Hindrance | None = None
     """Why its last result served one call only."""
 
@@ -71,6 +78,10 @@ class Places:
         self._budget = LossBudget(rounds, _GRACE, _LOSS_SHARE)
         self._slowness = 1.0  # the cost of a miss, over what was first expected
         self._promised = 0.0  # seconds, to the trials that this call begins
+        self._measuring = 0.0  # seconds that norms have taken. Trials would stop if they paid them
+        self._unmeasured: list[Place] = []  # that have asked for that in this call
+        self._chosen: set[Place] = set()  # of the last call's
+        self._unavoidable = 0.0  # seconds for copies, which stepping aside does not spare
         self._first_turn: int | None = None
         self._turns = 0
         self._followed = self._bypassed = 0  # in this call of the solver's
@@ -96,7 +107,7 @@ class Places:
             if self._first_turn is None:
                 self._first_turn = name if type(name) is int else 0
             course = Course(self._first_turn + sum(divmod(self._turns, self._nodes or 1)))
-            place = self.known[name] = Place(course, is_charged=is_charged)
+            place = self.known[name] = Place(course, name, is_charged=is_charged)
             self._turns += 1
         return place
 
@@ -125,6 +136,20 @@ class Places:
         """Whether the function takes so long that one more pass over its input does no harm."""
         return not self._context.cost_rule or place.seconds > _KEYS * _expected_cost(place)
 
+    def may_measure(self, place: Place, now: int) -> bool:
+        """Whether the location's norm may be measured. If not, that may be in the next call."""
+        if not self._context.cost_rule or place in self._chosen:
+            return True
+        if not 0 < (self._context.iterations or range(0)).stop - now <= _REPAYING:
+            self._unmeasured.append(place)
+        return False
+
+    def count_measuring(self, seconds: float) -> None:
+        self._measuring += seconds
+
+    def count_unavoidable(self, seconds: float) -> None:
+        self._unavoidable += seconds
+
     def count_bypassed(self, seconds: float) -> None:
         self._budget.record(seconds)
 
@@ -149,6 +174,7 @@ class Places:
     def end_call(self, now: int) -> list[Place]:
         """After the solver's call `now`. Forgets and returns the locations that have left."""
         self._budget.next_round()
+        self._choose_norms()
         hopes, self._hopes, self._calls = self._hopes, [], self._calls + 1
         self._is_hopeless &= not any(hopes)
         self._is_promising = 2 * hopes.count(False) < len(hopes)
@@ -161,7 +187,11 @@ class Places:
             self._resume = (now // rest + 1) * rest
         self._is_aside = self._bypassed > self._followed
         self._promised, self._followed, self._bypassed = 0.0, 0, 0
-        left = [name for name, place in self.known.items() if place.called < now - LONGEST]
+        left = [
+            name
+            for name, place in self.known.items()
+            if place.called < now - LONGEST and not place.is_busy
+        ]
         places = [self.known.pop(name) for name in left]
         for place in places:
             self.release(place)
@@ -183,6 +213,8 @@ class Places:
     def report(self, counts: Counts) -> dict[str, Any]:
         """The reason for stepping aside is that of the middle location."""
         report = self._budget.report(counts, self._is_aside)
+        report["seconds_spent"] += self._measuring + self._unavoidable
+        report["seconds_saved"] -= self._measuring + self._unavoidable
         places, cheap = (
             list(self.known.values()),
             ("the function takes less time than reuse would", 0.0),
@@ -194,6 +226,16 @@ class Places:
             reason, figure = reasons[len(reasons) // 2]
             report["stepped_aside"] = "at most locations " + reason.format(figure)
         return report
+
+    def _choose_norms(self) -> None:
+        """Those that can be paid for. The weakest locations take least, and repay it soonest."""
+        waiting, self._unmeasured, self._chosen = self._unmeasured, [], set()
+        funds = _MEASURING * self._budget.advance + self._budget.saved - self._measuring
+        for place in sorted(waiting, key=lambda each: each.course.gain):
+            if funds <= 0:
+                break
+            self._chosen.add(place)
+            funds -= _PROBES * place.seconds
 
     def _is_scout(self, place: Place, now: int) -> bool:
         """Whether it is among the few that are tried in this call, while none has had any hope."""

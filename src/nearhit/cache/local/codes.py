@@ -249,8 +249,9 @@ class Update:
 
 def flat_rows(array: np.ndarray) -> np.ndarray:
     """A view `[places, rows, width]`. Each row must be contiguous."""
-    view = array.view()
-    view.shape = (*array.shape[:2], math.prod(array.shape[2:]))
+    view = array.reshape(*array.shape[:2], math.prod(array.shape[2:]))
+    if view.size and not np.may_share_memory(view, array):
+        raise ValueError("the rows of an array are not contiguous")
     return view
 
 

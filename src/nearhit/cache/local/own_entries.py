@@ -14,6 +14,7 @@ import numpy as np
 from nearhit.cache.local.arena import GRANULE, Arena, Space, footprint
 from nearhit.cache.local.entry import EXTENT, Entry, end_of, spans
 from nearhit.cache.local.eviction import CROWD, CyclePolicy
+from nearhit.cache.local.forks import Inherited
 from nearhit.cache.local.index import Index
 from nearhit.cluster import limits
 from nearhit.libc import HUGE_PAGE
@@ -49,6 +50,7 @@ class OwnEntries:
         self._pins = weakref.WeakValueDictionary[int, np.ndarray]()  # by the entry's id
         self._dropped_pins = weakref.WeakValueDictionary[int, np.ndarray]()
         self._may_pin = True
+        self._inherited = Inherited(self._live_pins)
         # Filled by the garbage collector, which may run while the lock is held.
         self._unpinned: deque[Entry] = deque()
 
@@ -144,7 +146,7 @@ class OwnEntries:
         """Hand out no more results in place. Returns the start and end of those still in use."""
         with self._lock:
             self._may_pin = False
-            pins = [*self._pins.values(), *self._dropped_pins.values()]
+            pins = self._live_pins()
             return [(start := self.arena.offset_of(pin), start + pin.nbytes) for pin in pins]
 
     def release_held(self) -> None:
@@ -176,11 +178,16 @@ class OwnEntries:
             self._put_off.clear()
             self.moved.clear()
             self._trimming, self._unpinned = None, deque()
-            pins = [*self._pins.values(), *self._dropped_pins.values()]
-            self.arena.close(pins)
+            self.arena.close(self._live_pins())
+            self._inherited.close()
             for entry in self.policy.entries:
                 entry.stored = False
             self.index, self.policy.entries = Index(), []
+
+    def _live_pins(self) -> list[Any]:
+        """The arrays in the arena that are still referred to. It needs no lock."""
+        references = self._pins.valuerefs() + self._dropped_pins.valuerefs()
+        return [pin for reference in references if (pin := reference()) is not None]
 
     def _soon(self, work: Callable[[Any], None], argument: Any) -> None:
         """Do it now if the lock is free, or else before the next change."""
@@ -278,12 +285,14 @@ class OwnEntries:
 
     def _catch_up(self) -> None:
         self._do_put_off()
+        self._inherited.release_ended()
         while self._unpinned:
             self._free(self._unpinned.popleft())
 
     def _free(self, entry: Entry) -> None:
-        if self._pins and (pinned := self._pins.pop(entry.id, None)) is not None:
+        if self._pins and (pinned := self._pins.get(entry.id)) is not None:
             self._dropped_pins[entry.id] = pinned
+            del self._pins[entry.id]
             weakref.finalize(pinned, self._unpinned.append, entry)
             return
         if entry.sums:  # or else it has no stamp, and its pages may not be resident

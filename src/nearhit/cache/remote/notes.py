@@ -58,14 +58,14 @@ class Notes:
                     request.added.append(note)
         return ids, lambda: exchange(calls, time.monotonic() + PATIENCE, patient=True)
 
-    def latest(self, scopes: list[bytes]) -> list[Entry | None]:
-        """Each scope's newest note, if it arrives whole and in time."""
+    def latest(self, scopes: list[bytes]) -> list[list[Entry]]:
+        """Each scope's two newest notes, or those that arrive whole and in time."""
         lookups, ring = _lookups(scopes), self._placement.ring
         if not ring.peers:
-            return [None] * len(scopes)
-        found = self._search.ask(ring, lookups, 1, time.monotonic() + PATIENCE, None)
+            return [[] for _ in scopes]
+        found = self._search.ask(ring, lookups, 2, time.monotonic() + PATIENCE, None)
         return [
-            notes[0] if notes and notes[0].scope == scope else None
+            [note for note in notes or () if note.scope == scope]
             for notes, scope in zip(found, lookups.scopes, strict=True)
         ]
 

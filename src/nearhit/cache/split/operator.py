@@ -16,14 +16,14 @@ from typing import Any
 import numpy as np
 import xxhash
 
-from nearhit.cache.context import Context
+from nearhit.cache.context import Context, Group
 from nearhit.cache.keys.key import RESOLUTION, accepted_distance, fingerprint, is_in_range
 from nearhit.cache.keys.scope import digest
 from nearhit.cache.policy import energy
 from nearhit.cache.policy.counts import Counts
-from nearhit.cache.policy.declaration import PASSED_UP, PLAIN_FISTA, Declaration, Ending
+from nearhit.cache.policy.declaration import FIXED_STEP, PASSED_UP, PLAIN_FISTA, Declaration, Ending
 from nearhit.cache.policy.gates import DEPTH, Fit, Gate
-from nearhit.cache.split.group import Group, least_of_all, sums
+from nearhit.cache.split.group import least_of_all, strictest, sums
 from nearhit.cache.split.payoff import Payoff
 from nearhit.cache.split.stream import Place, Stream
 from nearhit.cache.untraced import untraced
@@ -55,9 +55,15 @@ class SplitOperator:
         watch: object = None,
     ) -> None:
         self.counts = Counts()
-        self._context, self._group, self._declared = context, group, declared
+        self.arrangement: tuple[int, ...] = ()
+        """The order of axes in which the function gets its inputs, if `compute` changes that."""
         self._locations, self._first_row, self._shape = locations, rows[0], shape
         self._detail = least_of_all(group, declared.detail, declared.name)
+        blend = declared.solver == PLAIN_FISTA if blend is None else blend
+        depth = DEPTH if declared.gated and blend else 1
+        kind = [declared.solver == each for each in (None, PLAIN_FISTA, FIXED_STEP)]
+        context = strictest(group, context, declared.name, depth, *kind)
+        self._context, self._group, self._declared = context, group, declared
         self._gate = Gate(declared.solver == PLAIN_FISTA, context.iterations)
         self._payoff = Payoff(context)
         self._payoff.schedule.resume = self._gate.opens - DEPTH
@@ -65,8 +71,7 @@ class SplitOperator:
         self._ending = Ending(declared, context.iterations, self._warn)
         if declared.why_exact != PASSED_UP:
             self._warn(declared.why_exact)
-        blend = declared.solver == PLAIN_FISTA if blend is None else blend
-        store, depth = context.store, DEPTH if declared.gated and blend else 1
+        store = context.store
         scopes = [digest(context.identity, declared.name, rows, p) for p in range(locations)]
         self._streams = [
             Stream(store, [Place(store, digest(scope, stream), depth) for scope in scopes])
@@ -196,7 +201,7 @@ class SplitOperator:
 
     def _agree_on(self, solve: Stream, keys: np.ndarray, out: np.ndarray) -> tuple[bytes, bool]:
         """Collective. A name for the whole call, and whether all could keep an inexact answer."""
-        last, solve.modes = solve.modes, torch_modes()
+        last, solve.modes = solve.modes, (self.arrangement, *torch_modes())
         own = xxhash.xxh3_128_digest(keys.tobytes() + repr(solve.modes).encode(), self._group.rank)
         votes = [last not in (None, solve.modes), not solve.has_room_for(out)]
         total = self._group.allreduce(np.array([*votes, *np.frombuffer(own, np.uint32)], float))

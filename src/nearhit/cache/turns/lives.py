@@ -10,7 +10,8 @@ allows, and a solver that moves as under momentum gets momentum's limits, and mu
 Four limits shorten a life:
 
 - **Stability.** A held result is a delay in the solver's loop, whose gain is the step times the
-  operator's gain at that location.
+  operator's norm at that location. That norm is measured before the first life, since the inputs
+  may have next to nothing of the modes that a life would make grow.
 - **The detail.** What a life leaves uncancelled follows the largest change of any one value of the
   result, times the step. That is measured at every miss.
 - **The drift.** The same for the norm of that change.
@@ -30,8 +31,9 @@ from nearhit.cache.keys.key import accepted_distance
 from nearhit.cache.turns.settling import Settling
 
 LONGEST = 4
-_MOST_LOAD = 1.0  # gain × step × life
-_MOST_LOAD_WITH_MOMENTUM = 2.7  # gain × step × life × (life + 2)
+_MOST_LOAD = 1.0  # norm × step × life
+_MOST_LOAD_WITH_MOMENTUM = 2.7  # norm × step × life × (life + 2)
+_EDGE = 1.14  # times those, up to which no mode grows. A norm's upper bound may use this margin
 _SHARE_OF_DETAIL = 0.06
 _SHARE_WITH_MOMENTUM = 0.007
 _FASTEST_WITH_MOMENTUM = 1.0
@@ -83,8 +85,17 @@ class Course(msgspec.Struct, array_like=True):
     """The norm of the result's change in one call."""
     peak: float = math.inf
     """The largest value of that change."""
-    first_norm: float = 0.0
-    """Of the input, at its first life."""
+    largest_input: float = 0.0
+    """The largest of the input, at the start of any life."""
+    norm: float | None = None
+    """The most that the operator can amplify any input, once that has been measured."""
+    measured_for: float = 0.0
+    """The step under which that bound was tight enough."""
+
+    @property
+    def most_gain(self) -> float:
+        """What counts for the limit on stability."""
+        return max(self.gain, (self.norm or 0.0) / _EDGE)
 
     def learn(self, elapsed: float, moved: float, change: float, peak: float) -> None:
         """A new result differs from the last by these, and its input has `moved` by that norm."""
@@ -114,12 +125,12 @@ class Lives:
         self.settling, self.has_held = Settling(iterations), False
         self._gain = 0.0  # the largest of any location
         self.tolerance = tolerance
-        self._is_spread_told, self.spread = spread is not None, spread or 1.0
+        self.is_spread_told, self.spread = spread is not None, spread or 1.0
         """The number of values whose errors may meet in one value of the unknown."""
 
     def count_locations(self, count: int) -> None:
         """There are at least so many. Unless told, take them for the planes of one transform."""
-        if not self._is_spread_told:
+        if not self.is_spread_told:
             self.spread = max(self.spread, count)
 
     @property
@@ -148,20 +159,22 @@ class Lives:
             )
         elif course.middle < now - 1:
             course.losses = 0
-        is_calm = seen.bend <= _RINGING * seen.step and now >= course.resumes
-        is_safe = not self.settling.hindrance(now) if self.has_momentum else self.is_damped
-        has_shrunk = _SHRUNK * seen.norm < course.first_norm
-        may_hold = is_safe and is_calm and not has_shrunk and self.haste(seen) <= 1
-        course.life = self.longest(course, now, seen, scale) if may_hold else 1
+        course.life = 1 if course.norm is None else self.longest(course, now, seen, scale)
         life = 1 + -(now + 1 + course.turn) % course.life
         course.due, course.middle, course.pace = now + life, now + (life - 1) / 2, seen.step
         self.has_held |= life > 1
-        course.first_norm = course.first_norm or seen.norm * (life > 1)
+        if life > 1:
+            course.largest_input = max(course.largest_input, seen.norm)
         # Steps shorten as a solve settles.
         return (life - 1) / 2 - (life * life - 1) / (4 * (now + 3))
 
     def longest(self, course: Course, now: int, seen: Seen, scale: float) -> int:
-        """The longest life that keeps all limits."""
+        """The longest life that keeps all limits, for what is known of the norm."""
+        is_calm = seen.bend <= _RINGING * seen.step and now >= course.resumes
+        is_safe = not self.settling.hindrance(now) if self.has_momentum else self.is_damped
+        has_shrunk = _SHRUNK * seen.norm < course.largest_input
+        if not (is_safe and is_calm and not has_shrunk and self.haste(seen) <= 1):
+            return 1
         for life in range(course.longest, 1, -1):
             if self.load(course, now, seen, scale, life) <= 1:
                 return life
@@ -178,7 +191,7 @@ class Lives:
         step = max(self.step, 1 / (self._gain or math.inf))
         error = step * self._error(course, scale, life) / share
         reach = seen.step * (life - 1) / 2 / radius
-        return max(error, self.step * self._stiffness(course, life), reach)
+        return max(error, self._stiffness(course.most_gain, life), reach)
 
     def haste(self, seen: Seen) -> float:
         """How much of the limit on the input's speed it uses."""
@@ -193,7 +206,7 @@ class Lives:
             return "the inputs jump or ring, as if each were a fresh direction", 0
         if self.is_stiff(course):
             return (
-                "the step times the function's norm is too large: {:.2f}",
+                "the step times the function's norm is too large: at least {:.2f}",
                 self.step * course.gain,
             )
         if why := self.has_momentum and self.settling.hindrance(now):
@@ -211,7 +224,26 @@ class Lives:
 
     def is_stiff(self, course: Course) -> bool:
         """Whether the location can never hold a result."""
-        return course.longest == 1 or self.step * self._stiffness(course, 2) > 1
+        return course.longest == 1 or self._stiffness(course.most_gain, 2) > 1
+
+    def needs_norm(self, course: Course, now: int, seen: Seen, scale: float) -> bool:
+        """Whether a life could begin in this miss, once the operator's norm has been bounded."""
+        is_outdated = self.step > 2 * course.measured_for
+        if is_outdated and not self.is_settled_by(course.gain, course.norm or 0.0):
+            course.norm = None
+        return course.norm is None and self.longest(course, now, seen, scale) > 1
+
+    def learn_norm(self, course: Course, least: float, most: float) -> None:
+        course.norm, course.measured_for = most, self.step
+        if least < math.inf:
+            course.gain = max(course.gain, least)
+
+    def is_settled_by(self, least: float, most: float) -> bool:
+        """Whether all norms between these allow the same lives."""
+        return all(
+            self._stiffness(least, life) > 1 or self._stiffness(most, life) <= _EDGE
+            for life in range(2, LONGEST + 1)
+        )
 
     @property
     def _meeting(self) -> float:
@@ -223,7 +255,7 @@ class Lives:
         of_detail = course.peak * self._meeting / self.detail
         return (life * life - 1) / 12 * max(of_detail, course.change / (_DRIFT * scale))
 
-    def _stiffness(self, course: Course, life: int) -> float:
-        """How much of the limit on stability a life uses, under a step of 1."""
+    def _stiffness(self, norm: float, life: int) -> float:
+        """How much of the limit on stability a life uses, where the operator has this norm."""
         most = _MOST_LOAD_WITH_MOMENTUM / (life + 2) if self.has_momentum else _MOST_LOAD
-        return course.gain * life / most
+        return self.step * norm * life / most

@@ -7,7 +7,8 @@ ringing too small to matter, has not amplified anything that matters.
 
 So lives begin only on a smooth path near the solve's end, and stop for good if it rings. That can't
 be foreseen for certain, so a solve that has had lives must also end settled. Nor may it have
-*swung*: a path can be smooth and yet go to and fro for ever, which a bound makes chaotic.
+*swung*: a path can be smooth and yet go to and fro for ever, which a bound makes chaotic. No life
+begins while the solver moves so fast that it could be taken for such a one.
 `journal/decisions/own-solver/lives-under-momentum.md` has the measurements.
 """
 
@@ -29,6 +30,7 @@ _BEARABLE_IF_GROWN = 5e-3
 _ROUNDING = 1e-6
 _GROWN = 6.0  # times their least size
 _SWINGING = 1.3  # times the inputs' norm: a longer path is no approach to an answer
+_NEARLY = 1.5  # times that: a path ahead that may be short enough within a few calls
 
 
 class Settling:
@@ -39,9 +41,10 @@ class Settling:
         self._sums = [0.0, 0.0, 0.0]
         self._of_step: deque[float] = deque([math.inf], _WINDOW)
         self._of_norm: deque[float] = deque([0.0], _WINDOW)
-        self._seen, self._least = 0, math.inf
+        self._steps: deque[float] = deque([0.0], _WINDOW)  # as shares of the inputs' norm
+        self._seen, self._least, self._last = 0, math.inf, 0
         self._travelled = self._largest = 0.0  # since the first life
-        self._is_open = self._has_rung = self._has_restarted = False
+        self._is_open = self._has_rung = self._has_restarted = self._is_over = False
 
     def add(self, norm: float, step: float, bend: float) -> None:
         """Take in the squares of one location's norms."""
@@ -51,11 +54,13 @@ class Settling:
     def end_call(self, now: int, has_held: bool) -> None:
         """`has_held` says whether any life has begun."""
         (norm, step, bend), self._sums = self._sums, [0.0, 0.0, 0.0]
-        if not norm:
+        self._is_over = self._is_over or self._begins_another(now, norm, step, bend)
+        if self._is_over or not norm:
             return
+        self._steps.append(math.sqrt(step / norm))
         self._of_step.append(math.sqrt(bend / step) if step else 0.0)
         self._of_norm.append(math.sqrt(bend / norm))
-        self._seen += 1
+        self._seen, self._last = self._seen + 1, now
         if has_held:
             self._travelled += math.sqrt(step)
             self._largest = max(self._largest, math.sqrt(norm))
@@ -78,6 +83,8 @@ class Settling:
             return "the path rings, so momentum could amplify any error"
         if not self._end - _HORIZON <= now < self._end:
             return f"a solver with momentum hits only in the last {_HORIZON} of its `iterations=`"
+        if self._way_left(now) > _SWINGING:
+            return "the solver moves too fast to be near its answer, and may swing about it"
         return None
 
     def is_near_end(self, now: int) -> bool:
@@ -88,10 +95,11 @@ class Settling:
     def may_open(self, now: int) -> bool:
         """Whether lives may begin within a few calls, which measure each location."""
         is_smooth = self._seen >= _OPENING - _WINDOW and self._bend < 2 * _SMOOTH
-        return is_smooth and self.is_near_end(now) and self.is_near_end(now - _OPENING)
+        is_slow = self._way_left(now) < _NEARLY * _SWINGING
+        return is_smooth and is_slow and self.is_near_end(now) and self.is_near_end(now - _OPENING)
 
-    def require(self, name: str, now: int) -> None:
-        """Raise unless the solve, whose last call is `now`, has ended settled."""
+    def require(self, name: str) -> None:
+        """Raise unless the solve has ended settled."""
         if self._has_restarted:
             raise NearhitError(
                 f"the solver of the operator {name!r} stopped short, as in a restart or a line "
@@ -103,7 +111,7 @@ class Settling:
                 "results, and may have amplified their errors: solve again with less momentum, or "
                 "with `tolerance=0`"
             )
-        size, is_late = max(self._of_norm), now > (self._end or 0) + _WINDOW
+        size, is_late = max(self._of_norm), self._last > (self._end or 0) + _WINDOW
         most = _BEARABLE_IF_GROWN if size > _GROWN * self._least else _BEARABLE
         if self._bend > _SMOOTH and size > (_HARMLESS if is_late else most):
             raise NearhitError(
@@ -111,6 +119,19 @@ class Settling:
                 f"and its last steps still bend by {size:.2%} of the inputs. It may have amplified "
                 "their errors: solve again with `tolerance=0`, or with a more exact prox"
             )
+
+    def _way_left(self, now: int) -> float:
+        """The length of the path, in the inputs' norms, if it keeps its pace to the end."""
+        return max(self._steps) * ((self._end or now) - now)
+
+    def _begins_another(self, now: int, norm: float, step: float, bend: float) -> bool:
+        """Whether a call with these squares breaks off from a solve that has had its length."""
+        if self._end is None or now < self._end or not self._largest:
+            return False
+        pace = _RESTART * max(self._steps) * self._largest
+        if now < self._end + _WINDOW:  # also from the last answer, where its momentum is lost
+            return step > pace**2 or bend > _RESTART**2 * step
+        return step > max(pace**2, norm / 4)
 
     @property
     def _bend(self) -> float:
