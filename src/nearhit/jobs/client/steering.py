@@ -14,6 +14,7 @@ from nearhit.clock import awake
 from nearhit.cluster.handle import Cluster
 from nearhit.cluster.registry.base import RegistryUnavailable
 from nearhit.errors import NearhitError
+from nearhit.jobs.client.reaching import check_releases
 from nearhit.jobs.kinds import Job, load_job
 from nearhit.jobs.queue.admission import Queue
 from nearhit.jobs.queue.line import Priority
@@ -35,7 +36,8 @@ def finish_job(cluster: str | os.PathLike[str], job: str) -> int:
     `cluster` is a standing one, or a work folder. A cached solve first closes its errors, which
     takes a few iterations.
     """
-    steering = _Steering(Cluster.open(cluster), job)
+    check_releases(handle := Cluster.open(cluster))
+    steering = _Steering(handle, job)
     if not steering.reached:
         raise NearhitError(
             f"job {job} has made no iteration yet; shorten it with `jobs set`, or cancel it"
@@ -51,7 +53,7 @@ def set_job(
     priority: Priority | None = None,
 ) -> int | None:
     """Change an unfinished job. Given `iterations`, returns how many it will make."""
-    handle = Cluster.open(cluster)
+    check_releases(handle := Cluster.open(cluster))
     if iterations is None and priority is None:
         raise NearhitError("give --iterations or --priority")
     if priority not in (None, *get_args(Priority)):
@@ -73,7 +75,8 @@ class _Steering:
         self._asked = self._job_records.length(self._record)
         progress, saved = self._progress(), self._record.saved
         resumed = max(saved.iteration - progress.discarded, 0) if saved else 0
-        self.length = self._asked.peek() or self._stored.iterations
+        is_solved = saved and saved.iteration == progress.iterations  # it may have chosen its end
+        self.length = (is_solved and resumed) or self._asked.peek() or self._stored.iterations
         self.reached = max(progress.iteration - progress.discarded, resumed)
         self._soonest = (
             min(resumed + self._stored.closing_iterations, self.length) if resumed else 1

@@ -155,8 +155,9 @@ def forget_old_jobs(cluster: Cluster) -> None:
         if (age >= KEPT_IF_AWAITED or not awaited) and ledger.read() == record:
             with suppress(UnknownJob):
                 discard(cluster, job, record.run)
-                ledger.note_epoch(record)
-                _forget(cluster, job)
+                ledger.note_ended(record)
+                if ledger.read() == record:  # asking the disks can take seconds
+                    _forget(cluster, job)
 
 
 def _forget(cluster: Cluster, job: str) -> None:

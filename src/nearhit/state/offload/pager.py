@@ -28,6 +28,15 @@ _PAGES_A_TASK = 2
 _QUEUE_DEPTH = 6
 
 Item = TypeVar("Item")
+_kept_from_forks = weakref.WeakSet[Mapping]()
+
+
+def _forbid_in_a_child() -> None:
+    for mapping in _kept_from_forks:
+        mapping.forbid()
+
+
+os.register_at_fork(after_in_child=_forbid_in_a_child)
 
 
 def in_memory(shape: tuple[int, ...], dtype: DTypeLike) -> np.ndarray:
@@ -68,8 +77,9 @@ class Pager:
     and every `using` raises `DiskFailed`.
     """
 
-    def __init__(self, folder: Path, budget: int | None) -> None:
-        self._folder = Path(folder)
+    def __init__(self, folder: Path, budget: int | None, is_strict: bool = False) -> None:
+        """If it `is_strict`, what was touched outside `using` is verified too, on its next use."""
+        self._folder, self._is_strict = Path(folder), is_strict
         self.budget = budget
         self._charges: dict[int, int] = {}  # resident bytes, by their owner's id
         self._mappings: dict[int, Mapping] = {}
@@ -115,7 +125,7 @@ class Pager:
             file = self._open(name, size - resident)
             if mirrored:
                 file = MirroredFile(file, self._open(f"{name}.mirror", size - resident))
-            mapping = Mapping(file, size, resident, pitch)
+            mapping = Mapping(file, size, resident, pitch, self._is_strict)
             self._mappings[id(whole := mapping.as_bytes())] = mapping
             self._charge(whole, resident if own is None else 0)
         used = whole if rows is None else whole.reshape(shape[0], pitch)[:, :row]
@@ -200,6 +210,11 @@ class Pager:
         """Call `on_damage`, instead of failing, before damage to these views' arrays is used."""
         for mapping, _ in self._spans(views):
             mapping.file.on_damage = on_damage
+
+    def keep_from_forks(self, array: np.ndarray) -> None:
+        """A forked child gets a snapshot of ordinary memory, but would see a file change."""
+        if mapping := self._mapping_of(array):
+            _kept_from_forks.add(mapping)
 
     def is_offloaded(self, view: np.ndarray) -> bool:
         """Whether any of it lies on the disk."""
