@@ -2,6 +2,7 @@
 
 import threading
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import nullcontext
 
 import numpy as np
 import pytest
@@ -16,7 +17,8 @@ FISTA = DECLARED | {"momentum": True}
 
 @pytest.fixture(autouse=True)
 def patient(monkeypatch):
-    monkeypatch.setattr("nearhit.cache.operator_entries.DEADLINE", 10.0)
+    for module in ("operator_entries", "split.stream"):
+        monkeypatch.setattr(f"nearhit.cache.{module}.DEADLINE", 10.0)
 
 
 def connect(**options):
@@ -113,4 +115,25 @@ def test_a_solver_that_swings_or_rings_after_hits_ends_in_an_error(period, said,
         operator(1e-3 * i * heading)
     assert cache.stats()["hits_local"]
     with pytest.raises(nearhit.NearhitError, match=said):
+        cache.close()
+
+
+@pytest.mark.parametrize("way", ["wrap", "split"])
+@pytest.mark.parametrize("stopping", [1, CHUNKS])
+def test_outer_steps_that_stop_one_location_are_no_restart(way, stopping):
+    """Every eighth step turns these locations' paths, as ADMM's do, and the last all but stops."""
+    random, x, steps = np.random.default_rng(0), TRUTH.copy(), np.float32(1e-3) * TRUTH[::-1]
+    cache, told = connect(), {"solver": "fixed-step", "detail": 1.0}
+    if way == "split":
+        many = cache.split_operator("n", None, blend=True, **told).wrap(normal)
+    else:
+        one = cache.operator("n", linear=True, **told).wrap(normal)
+        many = lambda xs: [one(x, location=p) for p, x in enumerate(xs)]  # noqa: E731
+    for i in range(1, 60):
+        if i % 8 == 0:
+            steps[:stopping] = random.permuted(steps[:stopping], axis=1) / (10 if i == 56 else 1)
+        many(x := x + steps)
+        cache.next_iteration()
+    assert cache.stats()["hits_local"]
+    with pytest.raises(nearhit.NearhitError, match="restarted") if stopping > 1 else nullcontext():
         cache.close()

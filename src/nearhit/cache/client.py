@@ -25,6 +25,7 @@ from nearhit.cache.split.function import SplitFunction
 from nearhit.cache.split.group import OneNode, gathered, strictest
 from nearhit.cache.split.operator import SplitOperator
 from nearhit.cache.store import EntryStore
+from nearhit.cache.turns import doubts
 from nearhit.cache.turns.lives import Lives
 from nearhit.cache.uncached import NO_ROOM, UncachedOperator
 from nearhit.cache.untraced import untraced
@@ -99,6 +100,7 @@ class Cache:
         self._thread = threading.local()  # with the `marks` that each has made
         self._was_full = False
         self._groups: list[MpiGroup] = []
+        self._lives: list[Lives] = []
         self._lock = threading.Lock()
 
     @untraced
@@ -177,7 +179,7 @@ class Cache:
                 raise NearhitError(f"the operator {name!r} has already been declared")
             calls = Calls(OperatorEntries(self._context, Declaration(name)), lives)
             operator = self._operators[name] = Linear(name, function, calls)
-            self._join_solve(operator)
+            self._join_solve(operator, lives)
         return operator
 
     @overload
@@ -214,10 +216,11 @@ class Cache:
         options.pop("channels", None)
         context = self._context
         make: Callable[..., Any]
-        if is_planned := "step" in options or "momentum" in options:
+        lives = None
+        if "step" in options or "momentum" in options:
             if locations is not None:
                 raise NearhitError("step= needs a split operator's `wrap`: leave out `locations`")
-            make = partial(_planned_split, context, name, _lives(context, **options))
+            make = partial(_planned_split, context, name, lives := _lives(context, **options))
         else:
             solver, detail = options.pop("solver", None), options.pop("detail", None)
             declared = declare(name, True, True, solver, detail, context.iterations)
@@ -226,10 +229,13 @@ class Cache:
             self._groups.append(group := MpiGroup(group))
         group = OneNode() if group is None else group
         make = cast(Callable[..., Any], partial(make, group))
-        operator = SplitFunction(name, group, make) if locations is None else make(locations)
+        operator = SplitFunction(name, group, make, lives) if locations is None else make(locations)
         with self._lock:
             self._operators[name] = operator
-            (self._join_solve if is_planned else self._catch_up)(operator)
+            if lives:
+                self._join_solve(operator, lives)
+            else:
+                self._catch_up(operator)
         return operator
 
     def _has_room(self) -> bool:
@@ -246,8 +252,10 @@ class Cache:
         for _ in range(self._context.store.iteration):
             operator.next_iteration()
 
-    def _join_solve(self, operator: Linear | SplitOperator | SplitFunction) -> None:
+    def _join_solve(self, operator: Linear | SplitOperator | SplitFunction, lives: Lives) -> None:
         """Tell a new operator with lives how far this thread's solve has come, if that is known."""
+        self._lives.append(lives)
+        doubts.watch(lives)
         length = len(self._context.iterations or ())
         for _ in range(vars(self._thread).get("marks", 0) % length if length else 0):
             operator.next_iteration()
@@ -298,6 +306,8 @@ class Cache:
         if kind is None:
             self.close()
         else:  # that error is why the solver stopped
+            while self._lives:
+                doubts.abandon(self._lives.pop())
             self._close_store()
 
     def _close_store(self) -> None:

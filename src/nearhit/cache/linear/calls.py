@@ -182,11 +182,7 @@ class Calls:
         why, self._warns = self._warns and self.stats()["stepped_aside"], False
         if why and self._has_few_hits:
             log.warning("the operator %s had few hits: %s", name, why)
-        lives = self._lives
-        has_held, lives.has_held = lives.has_held, False  # so that it raises only once
-        if has_held and lives.has_momentum:
-            lives.settling.end_call(self._now, has_held)
-            lives.settling.require(name)
+        self._lives.require_settled(name, self._now)
 
     def stats(self) -> dict[str, Any]:
         counts = self._entries.counts
@@ -377,7 +373,7 @@ class Calls:
     def _watch(self, calls: list[_Call], now: int) -> None:
         """Show `Settling` the inputs that bypass the cache. It costs one pass over each."""
         lives, rows = self._lives, []
-        is_needed = lives.has_momentum and lives.has_held
+        is_needed = lives.is_in_doubt
         is_useful = self._may_hit and lives.momentum and lives.settling.is_near_end(now)
         for call in calls:
             if not (is_needed or (is_useful and self._places.is_worth_a_key(call.place))):

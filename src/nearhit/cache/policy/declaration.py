@@ -99,7 +99,11 @@ def positive_number(value: object, name: str, meaning: str) -> float:
 
 class Ending:
     """Checks that a solver which has had near hits never restarts, and that a FISTA runs for as
-    long as it has announced."""
+    long as it has announced.
+
+    ADMM's outer steps kink a location's path again and again, and may all but stop it. That is no
+    restart while most other locations go straight on.
+    """
 
     def __init__(
         self, declared: Declaration, iterations: range | None, warn: Callable[[str], None]
@@ -111,23 +115,33 @@ class Ending:
             is_fista * len(iterations or ()),
         )
         self._has_hit = self._goes_on = self._has_restarted = False
+        self._done = self._calm_majority = 0  # of the latest iteration
+        self._has_stalled = False  # in that, at a location that has kinked before
 
     def follow(self, track: Track, done: int) -> None:
         """After a call that follows `done` iterations. A second solve begins with a jump."""
         self._has_hit |= track.hits > 0
+        if done != self._done:
+            self._end_iteration()
+        self._done = done
+        self._calm_majority += 1 if track.calm else -1
         # A FISTA that evaluates its answer in the end also stops short.
-        self._has_restarted |= track.has_restarted and not done + 1 >= self._announced > 0
+        if track.has_stopped_short and not done + 1 >= self._announced > 0:
+            self._has_stalled = True
+            self._has_restarted |= track.kinks == 1
         if done > self._announced > 0:
             self._warn(OVERRUN)
             self._goes_on |= track.hits > 0 and track.calm > done - self._announced > 1
 
     def check(self, done: int | None) -> None:
         """Raise, once, if the solver did not end after its iterations. It has `done` so many."""
+        self._end_iteration()
         has_hit, self._has_hit, announced = self._has_hit, False, self._announced
         if has_hit and self._has_restarted:
             raise NearhitError(
                 f"the operator {self._name} is declared with `solver=`, but the solver has "
-                "restarted. Reused results may have caused that: solve again without `solver=`"
+                "restarted. Reused results may have caused that: solve again without `solver=`, "
+                "from the start and not from a save"
             )
         if not (has_hit and announced and done):
             return
@@ -136,5 +150,10 @@ class Ending:
             raise NearhitError(
                 f"the operator {self._name} is declared with solver={PLAIN_FISTA!r}, but the "
                 f"solver {harm.format(done, announced)} iterations. Reused results may have caused "
-                "that, or spoilt its answer: solve again without `solver=`"
+                "that, or spoilt its answer: solve again without `solver=`, from the start and not "
+                "from a save"
             )
+
+    def _end_iteration(self) -> None:
+        self._has_restarted |= self._has_stalled and self._calm_majority <= 0
+        self._has_stalled, self._calm_majority = False, 0

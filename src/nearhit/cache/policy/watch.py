@@ -31,8 +31,10 @@ class Track:
         """Those of near inputs."""
         self.calm = 0
         """The calls since the path last bent."""
-        self.has_restarted = False
-        """Whether it has stopped short after a near hit, which may have caused that."""
+        self.has_stopped_short = False
+        """In the latest call, and after a near hit, which may have caused that."""
+        self.kinks = 0
+        """The times that it has left a steady course."""
         self._has_searched = False
         self._path: list[np.ndarray] = []
         self._since_hit = _STEADY  # calls
@@ -60,13 +62,12 @@ class Track:
     def follow(self, squares: list[float]) -> None:
         last, (self.norm, self.step, self.bend, self.roughness) = self.step, map(math.sqrt, squares)
         step, bend = self.step, self.bend
-        if (
-            self.calm >= _STEADY
-            and step
-            and math.inf > bend > _RESTART * step + ROUNDING * self.norm
-        ):
-            self._has_searched, self.has_restarted = True, self.has_restarted or self.hits > 0
+        was_calm = self.calm >= _STEADY
+        stops = was_calm and step > 0 and math.inf > bend > _RESTART * step + ROUNDING * self.norm
+        self._has_searched |= stops
+        self.has_stopped_short = stops and self.hits > 0
         self.calm = self.calm + 1 if bend <= _SHARPEST_BEND * step < math.inf else 0
+        self.kinks += was_calm and not self.calm
         if ROUNDING * self.norm < step < _PARTLY * last < math.inf and bend < math.inf:
             self._has_searched |= bend**2 - step**2 - last**2 > 2 * _STRAIGHT_BACK * step * last
         self._since_hit += 1

@@ -11,6 +11,7 @@ from nearhit.cache.local.clock import unhindered
 from nearhit.cache.policy.counts import Counts
 from nearhit.cache.split.group import ExchangingGroup, gathered
 from nearhit.cache.split.operator import SplitOperator
+from nearhit.cache.turns.lives import Lives
 from nearhit.cache.untraced import untraced
 from nearhit.cache.values import as_array, axis_order
 from nearhit.errors import NearhitError
@@ -26,10 +27,14 @@ class SplitFunction:
     """
 
     def __init__(
-        self, name: str, group: ExchangingGroup, make: Callable[..., SplitOperator | Calls]
+        self,
+        name: str,
+        group: ExchangingGroup,
+        make: Callable[..., SplitOperator | Calls],
+        lives: Lives | None,
     ) -> None:
         """`make` takes the `locations`, `rows` and `shape`, and gives what decides on reuse."""
-        self._name, self._group, self._make = name, group, make
+        self._name, self._group, self._make, self._lives = name, group, make, lives
         self._function: Callable[[np.ndarray, int], Any] | None = None
         self._split: SplitOperator | Calls | None = None
         self._thread = threading.get_ident()  # that has declared it, or called it last
@@ -61,6 +66,8 @@ class SplitFunction:
     def finish(self) -> None:
         if self._split:
             self._split.finish()
+        elif self._lives:  # which may have resumed at their end
+            self._lives.require_settled(self._name, 0)
 
     def stats(self) -> dict[str, Any]:
         return self._split.stats() if self._split else Counts().as_dict()

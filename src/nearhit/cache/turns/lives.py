@@ -28,6 +28,7 @@ from typing import NamedTuple
 import msgspec
 
 from nearhit.cache.keys.key import accepted_distance
+from nearhit.cache.turns import doubts
 from nearhit.cache.turns.settling import Settling
 
 LONGEST = 4
@@ -127,6 +128,28 @@ class Lives:
         self.tolerance = tolerance
         self.is_spread_told, self.spread = spread is not None, spread or 1.0
         """The number of values whose errors may meet in one value of the unknown."""
+        if iterations is not None and iterations.start:
+            self.settling.inherited = doubts.inherited()
+            self.has_held = bool(self.settling.inherited)
+
+    def doubt(self) -> doubts.Doubt | None:
+        """What is yet to be judged on closing, if anything."""
+        return self.settling.doubt() if self.is_in_doubt else None
+
+    def require_settled(self, name: str, now: int) -> None:
+        """After the solve's last call, `now`. Raises only once."""
+        is_in_doubt, self.has_held = self.is_in_doubt, False
+        if is_in_doubt:
+            self.settling.end_call(now, True)
+            self.settling.require(name)
+            if self.settling.inherited:
+                doubts.dispel()
+
+    @property
+    def is_in_doubt(self) -> bool:
+        """Whether the solve must end settled. One that has resumed may yet show its momentum."""
+        may_have_momentum = self.has_momentum or (self.settling.inherited and not self.is_damped)
+        return self.has_held and bool(may_have_momentum)
 
     def count_locations(self, count: int) -> None:
         """There are at least so many. Unless told, take them for the planes of one transform."""

@@ -15,6 +15,7 @@ begins while the solver moves so fast that it could be taken for such a one.
 import math
 from collections import deque
 
+from nearhit.cache.turns.doubts import Doubt
 from nearhit.errors import NearhitError
 
 _HORIZON = 72  # the last calls of a solve, in which lives may begin
@@ -37,6 +38,8 @@ class Settling:
     """Follows the bends of all of an operator's locations together."""
 
     def __init__(self, iterations: range | None) -> None:
+        self.inherited: Doubt | None = None
+        """From the part of the solve before the save that it has resumed from."""
         self._end = iterations.stop if iterations else None
         self._sums = [0.0, 0.0, 0.0]
         self._of_step: deque[float] = deque([math.inf], _WINDOW)
@@ -64,13 +67,13 @@ class Settling:
         if has_held:
             self._travelled += math.sqrt(step)
             self._largest = max(self._largest, math.sqrt(norm))
-        if self._is_open:
+        if self._is_open or (self.inherited and self._seen > _WINDOW):
             is_restart = self._of_step[-1] > _RESTART and self._of_step[-3] < _RINGING
             is_restart &= self._of_norm[-1] > _ROUNDING
             self._has_rung |= is_restart or self._bend > _RINGING
             self._has_restarted |= is_restart and has_held and now < (self._end or math.inf)
             self._least = min(self._least, max(self._of_norm))
-        elif self._seen >= _OPENING and self._bend < _SMOOTH:
+        if not self._is_open and self._seen >= _OPENING and self._bend < _SMOOTH:
             self._is_open = self._of_step[-1] <= max(_RISING * self._of_step[0], _SMOOTH / 10)
 
     def hindrance(self, now: int) -> str | None:
@@ -98,27 +101,38 @@ class Settling:
         is_slow = self._way_left(now) < _NEARLY * _SWINGING
         return is_smooth and is_slow and self.is_near_end(now) and self.is_near_end(now - _OPENING)
 
+    def doubt(self) -> Doubt:
+        """What a verdict would rest on now."""
+        earlier, travelled = self.inherited or Doubt(), self._travelled / (self._largest or 1)
+        ringing = max(self._of_norm) if self._bend > _SMOOTH else 0.0
+        return Doubt(
+            earlier.travelled + travelled,
+            min(self._least, earlier.least_bend if self.inherited else math.inf),
+            ringing if self._seen >= _WINDOW else earlier.ringing,
+            earlier.has_restarted or self._has_restarted,
+        )
+
     def require(self, name: str) -> None:
         """Raise unless the solve has ended settled."""
-        if self._has_restarted:
-            raise NearhitError(
-                f"the solver of the operator {name!r} stopped short, as in a restart or a line "
-                "search. Reused results may have caused that: solve again with `tolerance=0`"
-            )
-        if self._travelled > _SWINGING * self._largest:
-            raise NearhitError(
-                f"the solver of the operator {name!r} kept swinging to and fro after it had reused "
-                "results, and may have amplified their errors: solve again with less momentum, or "
-                "with `tolerance=0`"
-            )
-        size, is_late = max(self._of_norm), self._last > (self._end or 0) + _WINDOW
-        most = _BEARABLE_IF_GROWN if size > _GROWN * self._least else _BEARABLE
-        if self._bend > _SMOOTH and size > (_HARMLESS if is_late else most):
-            raise NearhitError(
-                f"the solver of the operator {name!r} began to ring after it had reused results, "
-                f"and its last steps still bend by {size:.2%} of the inputs. It may have amplified "
-                "their errors: solve again with `tolerance=0`, or with a more exact prox"
-            )
+        doubt, is_late = self.doubt(), self._last > (self._end or 0) + _WINDOW
+        most = _BEARABLE_IF_GROWN if doubt.ringing > _GROWN * doubt.least_bend else _BEARABLE
+        if doubt.has_restarted:
+            fault = "stopped short, as in a restart or a line search. Reused results may have "
+            fault += "caused that: solve again with `tolerance=0`"
+        elif doubt.travelled > _SWINGING:
+            fault = "kept swinging to and fro after it had reused results, and may have amplified "
+            fault += "their errors: solve again with less momentum, or with `tolerance=0`"
+        elif doubt.ringing > (_HARMLESS if is_late else most):
+            fault = "began to ring after it had reused results, and its last steps still bend by "
+            fault += f"{doubt.ringing:.2%} of the inputs. It may have amplified their errors: "
+            fault += "solve again with `tolerance=0`, or with a more exact prox"
+        else:
+            return
+        saves = "The save that it resumed from" if self.inherited else "Any save of this solve"
+        raise NearhitError(
+            f"the solver of the operator {name!r} {fault}. {saves} rests on such results too, so "
+            "begin from the start: give `open_state` a new `job`"
+        )
 
     def _way_left(self, now: int) -> float:
         """The length of the path, in the inputs' norms, if it keeps its pace to the end."""
@@ -130,7 +144,7 @@ class Settling:
             return False
         pace = _RESTART * max(self._steps) * self._largest
         if now < self._end + _WINDOW:  # also from the last answer, where its momentum is lost
-            return step > pace**2 or bend > _RESTART**2 * step
+            return step > pace**2 or (bend > _RESTART**2 * step and self._bend < _RINGING)
         return step > max(pace**2, norm / 4)
 
     @property

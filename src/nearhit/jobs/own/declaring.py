@@ -14,6 +14,7 @@ from numpy.typing import DTypeLike
 
 from nearhit import checking
 from nearhit.cache.keys.geometry import lasting_identity_of
+from nearhit.cache.turns.doubts import Doubt
 from nearhit.errors import NearhitError
 from nearhit.state.arrays import Array, Rows, Saves, Shape
 from nearhit.state.packs import EXTENT_SIZE
@@ -29,6 +30,8 @@ class Notes(msgspec.Struct):
 
     geometry: str
     values: dict[str, Any]
+    doubt: Doubt | None = None
+    """Set if the state rests on hits of the cache that are yet to be judged."""
 
 
 @dataclass(frozen=True)
@@ -126,6 +129,10 @@ def _is_plain(value: object) -> bool:
     if type(value) is str:
         return not re.search(r"[\ud800-\udfff]", value)  # as a name that isn't UTF-8 has
     return value is None or type(value) in (bool, float, bytes)
+
+
+def doubt_of(manifest: Manifest) -> Doubt | None:
+    return msgspec.msgpack.decode(manifest.meta, type=Notes).doubt
 
 
 def values_of(manifest: Manifest, geometry: Geometry, arrays: Collection[Array]) -> dict[str, Any]:

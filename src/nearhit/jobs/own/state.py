@@ -19,6 +19,7 @@ import xxhash
 from numpy.lib.array_utils import byte_bounds
 from numpy.typing import DTypeLike
 
+from nearhit.cache.turns import doubts
 from nearhit.cluster import data_folder
 from nearhit.cluster.handle import Cluster, Member
 from nearhit.cluster.resources import machine_identity, parse_size, size_text
@@ -233,7 +234,8 @@ class State:
 
     def save(self, iteration: int) -> None:
         """Wait for the save before, copy the arrays, and save that copy in the background."""
-        self._ranks.together(lambda: self._save(operator.index(iteration)))
+        doubt = doubts.worst(self._ranks.of_all(doubts.to_save(self), doubts.Doubt | None))
+        self._ranks.together(lambda: self._save(operator.index(iteration), doubt))
 
     def wait(self) -> int | None:
         """Wait for the running save. Returns the last iteration that two disks hold, if any."""
@@ -285,8 +287,11 @@ class State:
             snapshot, has_own_disk=self._has_own_disk,
         )  # fmt: skip
         saving = Saving(self._saver, mesh, record.saves, 0, None, self._arrays, False)
+        doubts.open_state(self, None)
+        self._exits.callback(doubts.close_state, self)
         if record.saved:
-            self.values.update(self._values_of(saving.open(record)))
+            self.values.update(self._values_of(manifest := saving.open(record)))
+            doubts.open_state(self, declaring.doubt_of(manifest))
             saving.load(saving.parts(Order.EVERYTHING), self._threads)
             saving.take_over(is_whole=True)
             self._freeze()
@@ -329,14 +334,14 @@ class State:
             if self._pager.is_offloaded(values):
                 deque(self._pieces(values), maxlen=0)
 
-    def _save(self, iteration: int) -> None:
+    def _save(self, iteration: int, doubt: doubts.Doubt | None) -> None:
         saving, mesh = self._running(), self._ranks.mesh
         if iteration < (least := max(self._last + 1, self._first)):
             raise NearhitError(f"save() takes rising iterations: {least} or more, not {iteration}")
         notes = (
             b""
             if mesh.rank
-            else declaring.encoded(declaring.Notes(self._geometry.digest, self.values))
+            else declaring.encoded(declaring.Notes(self._geometry.digest, self.values, doubt))
         )
         self._wait()
         self._freeze()
