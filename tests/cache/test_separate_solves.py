@@ -137,3 +137,9 @@ def test_outer_steps_that_stop_one_location_are_no_restart(way, stopping):
     assert cache.stats()["hits_local"]
     with pytest.raises(nearhit.NearhitError, match="restarted") if stopping > 1 else nullcontext():
         cache.close()
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no path shows what hits have done")
+def test_a_heavy_ball_that_rings_only_after_its_hits_ends_without_an_error():
+    outcome = sweep.measure(sweep.Setting.drawn(10025))
+    assert outcome.on_course, outcome

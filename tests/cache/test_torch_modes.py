@@ -113,3 +113,12 @@ def test_a_split_operator_keeps_the_modes_apart(solver, marks):
                 np.testing.assert_allclose(call(x), [product(each) for each in x], atol=1e-4)
             if marks and not rough:
                 cache.next_iteration()
+
+
+@pytest.mark.filterwarnings("ignore")
+def test_a_trace_records_the_function_and_not_a_stored_result():
+    with nearhit.connect(None, job="j", geometry={}, tolerance=0.1, cost_rule=False) as cache:
+        double, x = cache.operator("f").wrap(lambda x: 2 * x), torch.ones(100)
+        double(x)
+        traced = torch.jit.trace(lambda x: double(x), x, check_trace=False)
+        assert torch.equal(traced(3 * x), 6 * x)

@@ -29,6 +29,11 @@ def is_lazy_view(value: Any) -> bool:
     return is_tensor(value) and (value.is_conj() or value.is_neg())
 
 
+def is_recorded() -> bool:
+    """Whether `torch.jit.trace` is recording, which would take a stored result for a constant."""
+    return bool(getattr(sys.modules.get("torch.jit"), "is_tracing", bool)())
+
+
 def memory_of(value: Any) -> np.ndarray:
     """An array on the memory of an array or tensor, to tell what else shares that."""
     if is_lazy_view(value):

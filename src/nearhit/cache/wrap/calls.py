@@ -113,7 +113,7 @@ class Arguments:
         self._args = tuple(rest)
         arrays, form = values.take_apart(self._x, function.input_label)
         form = Form() if type(self._x) is np.ndarray else form  # its scope describes it
-        outs = values.members(self.out)
+        outs, self.stays_out = values.members(self.out), values.is_recorded()
         if any(values.is_tensor(each) and not each.numel() for each in outs):
             self.stays_out = True  # PyTorch will size it, which a look at its memory would forbid
         elif self.out is not None:
