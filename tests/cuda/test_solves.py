@@ -9,12 +9,14 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
+from benchmarks.reuse.one_node import one_node
 from benchmarks.reuse.trials import Case, Trial
 from nearhit.backends.cuda.placement import full_room, least_room
 from nearhit.backends.errors import DeviceUnfit
 from nearhit.cache.local.codes import Damaged
 from nearhit.cache.turns.ungated import strict_turns
 from nearhit.engine.backend import Step
+from nearhit.engine.form import Form
 from nearhit.engine.iteration import Engine
 from nearhit.lamino.solver.momentum import momentum
 from tests.cuda.rig import AMPLE, on_card, on_nodes, opened, to_host
@@ -31,9 +33,10 @@ def solve(room=AMPLE, nodes=1, way="shared", each=None, case=SMALL, **changes):
     """The volumes `[weight, y, z, x]`, and the leader's tally and placement."""
     trial = trial_of(case)
     problem = replace(trial.problem(), **changes)
+    form = Form.EXACT if problem.tolerance is None else Form.LEDGERS
 
     def node(team):
-        with opened(on_card(room), problem.geometry, team, way) as backend:
+        with opened(on_card(room), problem.geometry, team, way, form) as backend:
             engine = Engine(problem, trial.survey, backend, team)
             backend.data_term[...] = trial.data_term[backend.local.rows]
             tally = engine.run(lambda iteration: each and each(engine))
@@ -162,31 +165,37 @@ def test_the_cache_spares_the_bus_of_several_cards(stand_in):
             stand_in.counts.clear()
 
     def moved(**changes):
-        solve(case=USUAL, nodes=2, iterations=14, each=forget_the_first, **changes)
+        solve(nodes=2, iterations=80, each=forget_the_first, **changes)
         return stand_in.counts["up"] + stand_in.counts["down"]
 
     assert moved() < 0.6 * moved(tolerance=None)
 
 
 @pytest.mark.parametrize(
-    ("share", "one_host", "is_cached"),
-    [(1, True, True), (0.76, True, False), (0.76, False, True), (0, False, False)],
+    ("share", "form"), [(1, Form.LEDGERS), (0.76, Form.LEDGERS), (0, Form.EXACT)]
 )
-def test_entries_must_fit_the_card_or_between_machines_the_host(share, one_host, is_cached):
-    problem = replace(trial_of(SMALL).problem(), cache_must_pay=True)
-
+def test_entries_must_fit_the_card_or_the_host(share, form):
     def node(team):
-        with opened(on_card(room_for(share, 2)), problem.geometry, team, one_host=one_host) as own:
-            return own.suited(problem) == problem, "solved exactly" in own.notice
+        card, geometry = on_card(room_for(share, 2)), trial_of(SMALL).geometry
+        with opened(card, geometry, team, form=Form.LEDGERS) as own:
+            own.allocate(1)
+            return own.form, "solved exactly" in own.notice
 
-    assert on_nodes(2, node) == [(is_cached, not is_cached)] * 2
+    assert on_nodes(2, node) == [(form, form is Form.EXACT)] * 2
 
 
-@pytest.mark.parametrize("must_pay", [False, True], ids=["on", "auto"])
-def test_one_card_solves_exactly_unless_the_cache_is_asked_for(must_pay):
-    problem = replace(trial_of(SMALL).problem(), cache_must_pay=must_pay)
-    with opened(on_card(), problem.geometry) as backend:
-        assert (backend.suited(problem).tolerance is None) == must_pay
+def test_a_card_widens_its_codes_beside_dense_beads_as_a_cpu_does():
+    case = Case("beads", 64, slices=12, bright=30, contrast=0, dose=1e6, iterations=40)
+    trial, of_card, of_cpu = trial_of(case), [], []
+
+    def note(widths, engine):
+        widths.append(max(engine.solves[0]._more.bits))
+
+    solve(case=case, each=lambda engine: note(of_card, engine))
+    with one_node(trial.problem(), trial.survey, trial.data_term, True, fast_links=True) as engine:
+        engine.solves[0].passes.sends_early = False
+        engine.run(lambda _: note(of_cpu, engine))
+    assert np.sum(np.less(of_card, of_cpu)) <= 1 and min(of_card) <= 12
 
 
 def flip_a_bit(rows):
@@ -220,7 +229,7 @@ def test_no_step_that_builds_on_a_damaged_entry_returns(nodes, entry, what, harm
             card.upload(array, content)
 
     with pytest.raises(Damaged, match=what):
-        solve(nodes=nodes, each=damage)
+        solve(nodes=nodes, each=damage, iterations=80)
 
 
 def test_a_step_that_must_be_measured_is_the_cpus():
