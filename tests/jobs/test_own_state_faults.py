@@ -1,10 +1,8 @@
 """`nearhit.open_state` fails loudly, on all ranks, and only for itself."""
 
-import faulthandler
 import gc
 import os
 import shutil
-import signal
 import weakref
 from dataclasses import InitVar, dataclass
 from functools import cached_property
@@ -245,18 +243,67 @@ def test_a_look_at_an_offloaded_array_hides_no_damage(cluster, tmp_path, then):
     assert Ledger(cluster.registry, JOB).read().saved_iteration == 1
 
 
-def test_a_forked_child_never_sees_an_offloaded_array_change(cluster, tmp_path):
-    def status_of_reading(array):
+def test_damaged_scratch_that_was_looked_at_gets_into_no_save(cluster, tmp_path):
+    def program(state):
+        x = state.array("x", (64, 1 << 18), "f4")
+        weights = state.array("weights", x.shape, "f4", save="never")
+        state.resume()
+        for rows in state.bands(weights):
+            weights[rows] = 1
+        state.save(1)
+        state.wait()
+        damage_scratch("weights")
+        for rows in state.bands(x):
+            x[rows] += weights[rows]
+        state.save(2)
+        state.wait()
+
+    assert refused(launch(cluster, 1, program, memory="64M", scratch=tmp_path), "other bytes")
+    assert Ledger(cluster.registry, JOB).read().saved_iteration == 1
+
+
+@pytest.mark.parametrize("in_band", [None, 0, 13, 31])
+def test_a_forked_child_and_its_parent_keep_their_own_values(cluster, tmp_path, in_band):
+    def fork(state, x):
+        expected, (waiting, going) = x[:, ::999].copy(), os.pipe()
         if not (child := os.fork()):
-            faulthandler.disable()
-            os._exit(int(array[-1, -1]))
-        return os.waitstatus_to_exitcode(os.waitpid(child, 0)[1])
+            os.close(going)
+            os.read(waiting, 1)
+            is_kept = np.array_equal(x[:, ::999], expected)
+            for rows in state.bands(x):
+                x[rows] = -1
+            os._exit(0 if is_kept else 1)
+        os.close(waiting)
+        return child, going
 
     def program(state):
-        arrays = [state.array(save, (64, 1 << 18), "f4", save=save) for save in ("always", "once")]
-        return [*map(status_of_reading, arrays)]
+        x = state.array("x", (32, 1 << 19 | 77), "f4")
+        state.resume()
+        for iteration in 1, 2, 3:
+            if in_band is None and iteration == 2:
+                child, going = fork(state, x)
+            for rows in state.bands(x):
+                if iteration == 2 and in_band in range(rows.start, rows.stop):
+                    child, going = fork(state, x)
+                x[rows] += 1
+            state.save(iteration)
+        os.close(going)
+        return os.waitpid(child, 0)[1], x.min(), x.max()
 
-    assert launch(cluster, 1, program, memory="64M", scratch=tmp_path) == [[-signal.SIGSEGV, 0]]
+    assert launch(cluster, 1, program, memory="64M", scratch=tmp_path) == [(0, 3, 3)]
+
+
+def test_a_child_that_has_ended_costs_no_copy(cluster, tmp_path, monkeypatch):
+    def program(state):
+        x = state.array("x", (64, 1 << 18), "f4")
+        for rows in state.bands(x):
+            x[rows] += 1
+            if rows.stop == 64:
+                os.waitpid(os.fork() or os._exit(0), 0)
+        return len([*state.bands(x)]) > 1
+
+    monkeypatch.delattr("nearhit.state.offload.mapping.Mapping.move_to")
+    assert launch(cluster, 1, program, memory="64M", scratch=tmp_path) == [True]
 
 
 def test_a_forked_child_that_leaves_the_block_ends_nothing(cluster):

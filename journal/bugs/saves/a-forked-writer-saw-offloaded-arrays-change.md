@@ -13,14 +13,14 @@ release: 0.7.0
 | Option | Verdict |
 |---|---|
 | Copy the file at each fork | No: hundreds of gigabytes for each worker of a pool that may never look |
-| Move the parent to a new file at its next `bands` | No: a fork inside a band would still see changes, and it needs the disk twice |
 | `MADV_DONTFORK` | No: the child may map something else into the hole |
-| **Take away the child's access** | Its read fails, and never gives other values |
+| Take away the child's access | Built first, and undone. An independent retest, which a model ran, showed that a `Pool` which reads the array then hangs without a word, as its workers die of `SIGSEGV`. That program works in 0.6.0 |
+| **Move the parent to a copy before its next band, if a child still has the file** | The child maps the file privately and holds a lock through that mapping. A fork inside a band also hands it copies of the pages in use |
 
 Arrays that are saved once don't change, so children still read them.
 
-**Cost.** A child that read an offloaded array while its parent waited now needs a copy.
+**Cost.** One copy of the array on the disk for a child that outlives the next band, and none otherwise. Two loops over one array at once are refused while such a child lives.
 
-**Test.** `test_a_forked_child_never_sees_an_offloaded_array_change`.
+**Test.** `test_a_forked_child_and_its_parent_keep_their_own_values`.
 
 **Also.** A child that left the block through `sys.exit` closed the connections that it shares with its parent, whose saves then failed. Only the process that opened the state now closes it. The test is `test_a_forked_child_that_leaves_the_block_ends_nothing`.

@@ -127,9 +127,10 @@ class AskedLength:
     Each request has a date, and saves keep the latest, so a restored registry's doesn't count.
     """
 
-    def __init__(self, registry: Registry, key: str) -> None:
-        self.key, self._latest = key, (0.0, 0)
-        self._stored: DurableValue[Any] = DurableValue(registry, key, cast(Any, int | _Dated))
+    def __init__(self, registry: Registry, ledger: Ledger, run: str) -> None:
+        self.key, self._latest = finding_key(run, "length"), (0.0, 0)
+        self._ledger, self._run = ledger, run
+        self._stored: DurableValue[Any] = DurableValue(registry, self.key, cast(Any, int | _Dated))
 
     def post(self, iterations: int) -> None:
         self._stored.post((max(time.time(), self._read()[0] + 1), iterations))
@@ -141,9 +142,14 @@ class AskedLength:
         """The latest that a leader knows of, or 0. It mends a registry that has gone back."""
         with suppress(RegistryUnavailable):
             self._latest = max(self._latest, stored := self._read())
-            if stored[1] and stored < self._latest:
+            if stored < self._latest and self.is_unfinished:  # an end deletes the request
                 self._stored.post(self._latest)
         return self._latest[1]
+
+    @property
+    def is_unfinished(self) -> bool:
+        record = self._ledger.read()
+        return bool(record and record.run == self._run and record.needs_state)
 
     @property
     def for_a_save(self) -> bytes:
@@ -177,7 +183,7 @@ class JobRecords:
         return DurableValue(self.registry, key, kind, self._shared_key("reports", record))
 
     def length(self, record: JobRecord) -> AskedLength:
-        return AskedLength(self.registry, finding_key(record.run, "length"))
+        return AskedLength(self.registry, self.ledger, record.run)
 
     def priority(self, record: JobRecord) -> PostedValue[str]:
         return DurableValue(self.registry, finding_key(record.run, "priority"), str)

@@ -33,7 +33,7 @@ def solving(scan, cluster, tmp_path, gate):
 
 def back_up(registry):
     """Returns what puts the jobs' values back. Their orders come last, as if all came at once."""
-    prefixes = "findings/", "spec/", "ledger/"
+    prefixes = "findings/", "spec/", "ledger/", "queue"
     records = {key: each for prefix in prefixes for key, each in registry.get_all(prefix).items()}
     posts = {
         key: registry.peek(key) for key in registry.keys("progress/") + registry.keys("orders/")
@@ -65,7 +65,7 @@ def left_by_its_command(scan, cluster, tmp_path, *words):
     return record
 
 
-@pytest.mark.parametrize("leader", ["lives", "is lost"])
+@pytest.mark.parametrize("leader", ["lives", "is lost", "finds no request"])
 def test_the_length_that_was_last_asked_for_stands(cluster, solving, gate, monkeypatch, leader):
     monkeypatch.setattr("nearhit.jobs.client.steering._Steering._await_answer", lambda *_: None)
     with gate.shut(5):
@@ -79,9 +79,27 @@ def test_the_length_that_was_last_asked_for_stands(cluster, solving, gate, monke
             await_save(cluster, nearhit.list_jobs(cluster.spec)[0].iteration + 2)
             if leader == "is lost":
                 os.kill(cluster.members()[0].pids.agent, signal.SIGKILL)
-            assert cluster.registry.swap(key, cluster.registry.get(key).version, earlier)
+            if leader == "finds no request":
+                cluster.registry.delete(key)
+            else:
+                assert cluster.registry.swap(key, cluster.registry.get(key).version, earlier)
             wait_for(lambda: asked.peek() == 300 or running.done(), "the later length")
+            assert asked.peek() == 300
     assert running.result().iterations == 300
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only the registry has a priority")
+def test_the_priority_that_was_last_asked_for_stands(cluster, solving, gate):
+    with gate.shut(5):
+        running, job = solving(iterations=200, priority="low"), reached(cluster, 4)
+        restore = back_up(cluster.registry)
+        nearhit.set_job(cluster.spec, job, priority="high")
+        restore()
+        with gate.ajar(5):
+            await_save(cluster, 30)
+            (listed,) = nearhit.list_jobs(cluster.spec)
+    running.result()
+    assert listed.priority == "high"
 
 
 @pytest.mark.parametrize("restart", [False, True])

@@ -106,8 +106,7 @@ class _Steering:
         self._asked.post(iterations)
         answer = is_running and self._await_answer(iterations)
         length = answer or max(iterations, self._soonest)
-        record = self._job_records.ledger.read()
-        if not (record and record.run == self._record.run and record.needs_state):
+        if not self._asked.is_unfinished:
             self._job_records.registry.delete(self._asked.key)
             if not answer:  # which would tell how it ended
                 raise NearhitError(f"job {self._job} has just ended, without this change")

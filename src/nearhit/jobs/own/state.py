@@ -8,7 +8,7 @@ import operator
 import os
 import threading
 from collections import deque
-from collections.abc import Iterator, Sequence
+from collections.abc import Collection, Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, contextmanager, suppress
 from pathlib import Path
@@ -172,7 +172,7 @@ class State:
         values = self._arrays.allocate(array).view()  # the caller may give theirs another shape
         self._declared.append((array, values))
         if array.saves is not Saves.ONCE:
-            self._pager.keep_from_forks(values)
+            self._pager.watch_forks(values)
         return values
 
     def rows(self, values: np.ndarray) -> slice:
@@ -190,6 +190,8 @@ class State:
         if len({len(each) for each in arrays}) != 1 or halo < 0:
             raise NearhitError("bands() takes arrays of one length, and no negative halo")
         count, paged = len(arrays[0]), [*filter(self._pager.is_offloaded, arrays)]
+        if os.getpid() != self._pid:  # a forked child has private copies, and no pager
+            paged = []
         if paged and self._is_closed:
             raise NearhitError("bands() works only inside the state's `with` block")
         rows, ahead = self._band_of(paged, halo) if paged else (count, 0)
@@ -199,7 +201,7 @@ class State:
             return [each[max(rows.start - halo, 0) : rows.stop + halo] for each in paged]
 
         with _hinting_at_bands():
-            yield from self._pager.stream(cuts, views, ahead)
+            yield from self._pager.stream(cuts, views, ahead, may_change=True)
 
     def _band_of(self, paged: list[np.ndarray], halo: int) -> tuple[int, int]:
         """A band's rows, and how many bands are read ahead.
@@ -292,6 +294,7 @@ class State:
         if record.saved:
             self.values.update(self._values_of(manifest := saving.open(record)))
             doubts.open_state(self, declaring.doubt_of(manifest))
+            self._pager.part_from_forks(values for _, values in self._declared)
             saving.load(saving.parts(Order.EVERYTHING), self._threads)
             saving.take_over(is_whole=True)
             self._freeze()
@@ -328,10 +331,10 @@ class State:
         with _hinting_at_bands():
             yield from self._pager.stream(pieces, lambda piece: [piece], _BANDS_AHEAD)
 
-    def _verify_offloaded(self) -> None:
-        """The program may have taken its results from outside `bands`, where nothing checks."""
-        for _, values in self._declared:
-            if self._pager.is_offloaded(values):
+    def _verify_offloaded(self, kinds: Collection[Saves] = tuple(Saves)) -> None:
+        """The program may have read them outside `bands`, where nothing checks."""
+        for array, values in self._declared:
+            if array.saves in kinds and self._pager.is_offloaded(values):
                 deque(self._pieces(values), maxlen=0)
 
     def _save(self, iteration: int, doubt: doubts.Doubt | None) -> None:
@@ -345,13 +348,15 @@ class State:
         )
         self._wait()
         self._freeze()
+        self._verify_offloaded([Saves.NEVER])  # the others are verified as they are copied
         order = Order.NONE if mesh.rank else saving.decide(iteration, urgent=True)
         leaders, ordered = mesh.share((iteration, int(order)), tuple[int, int])
         if leaders != iteration:
             raise NearhitError(f"the ranks differ in their iterations: {leaders} and {iteration}")
         self._last, self._commits_before_last = iteration, len(saving.confirmed)
         if ordered:
-            saving.start(iteration, Order(ordered), notes, self._pool)
+            with _hinting_at_bands():
+                saving.start(iteration, Order(ordered), notes, self._pool)
         self._warn()
 
     def _wait(self) -> int | None:
@@ -397,7 +402,7 @@ def _hinting_at_bands() -> Iterator[None]:
     try:
         yield
     except TransferFailed as error:
-        raise TransferFailed(f"{error}. Or were the arrays changed outside bands()?") from None
+        raise TransferFailed(f"{error}. Or was it changed outside a bands() that had it?") from None
 
 
 def _is_own_disk(node: Member) -> bool:

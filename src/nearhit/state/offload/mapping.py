@@ -21,6 +21,7 @@ _MAP_NORESERVE = 0x4000
 _MADV_POPULATE_READ = 22
 _WRITE_AND_WAIT = 7
 _LOOK_AT_ONCE = 512 * HUGE_PAGE
+_COPIED_AT_ONCE = 2 * HUGE_PAGE
 
 
 def _bind(name: str, result: type, *arguments: type) -> Callable[..., int]:
@@ -31,7 +32,6 @@ def _bind(name: str, result: type, *arguments: type) -> Callable[..., int]:
 _int, _long = ctypes.c_int, ctypes.c_ssize_t
 _mmap = _bind("mmap", _long, _long, _long, _int, _int, _int, _long)
 _madvise = _bind("madvise", _int, _long, _long, _int)
-_mprotect = _bind("mprotect", _int, _long, _long, _int)
 _sync_file_range = _bind("sync_file_range", _int, _int, _long, _long, _int)
 
 
@@ -57,7 +57,8 @@ class Mapping:
     ) -> None:
         self._is_strict = is_strict
         self.file, self.pitch, self.size = file, pitch, size - resident
-        file.cut(self.size // pitch + self.size // HUGE_PAGE + 1)
+        self._piece_count = self.size // pitch + self.size // HUGE_PAGE + 1
+        file.cut(self._piece_count)
         self.pins = [0] * -(-self.size // HUGE_PAGE)
         self.wanted = set[int]()
         self.moves: dict[int, Future[None]] = {}
@@ -69,10 +70,13 @@ class Mapping:
         start = base + self._lead
         self.address = start + resident
 
-        access = mmap.PROT_READ | mmap.PROT_WRITE
-        lead, shared = -start % mmap.PAGESIZE, mmap.MAP_SHARED | _MAP_FIXED
+        lead = -start % mmap.PAGESIZE
         _madvise(start + lead, resident - lead, mmap.MADV_HUGEPAGE)
-        _check(_mmap(self.address, self.size, access, shared, file.descriptor, 0))
+        self._map(file.descriptor, mmap.MAP_SHARED)
+
+    def _map(self, descriptor: int, sharing: int) -> None:
+        access = mmap.PROT_READ | mmap.PROT_WRITE
+        _check(_mmap(self.address, self.size, access, sharing | _MAP_FIXED, descriptor, 0))
         _madvise(self.address, self.size, mmap.MADV_RANDOM)  # no reading ahead but ours
         _madvise(self.address, self.size, mmap.MADV_HUGEPAGE)
 
@@ -80,9 +84,26 @@ class Mapping:
         """The whole mapping. Every view of it keeps this array, and the memory, alive."""
         return np.frombuffer(self._memory, np.uint8, self._length, self._lead)
 
-    def forbid(self) -> None:
-        """From now on, any use of the part that is in the file faults."""
-        _check(_mprotect(self.address, self.size, 0))
+    def pages_in_use(self) -> dict[int, bytes]:
+        """Copies of them, by their offsets."""
+        starts = (page * HUGE_PAGE for page, users in enumerate(self.pins) if users)
+        return {at: bytes(self._mapped[at : at + HUGE_PAGE]) for at in starts}
+
+    def make_private(self, descriptor: int, pages: dict[int, bytes]) -> None:
+        """From now on, what is written stays in this process. These pages hide the file's."""
+        self._map(descriptor, mmap.MAP_PRIVATE | _MAP_NORESERVE)
+        for at, content in pages.items():
+            self._mapped[at : at + len(content)] = content
+
+    def move_to(self, file: CheckedFile) -> None:
+        """Go on in a verified copy. Nothing may use it meanwhile. Raises `OSError`."""
+        file.cut(self._piece_count)
+        for start in range(0, self.size, step := _COPIED_AT_ONCE):
+            self.read(start, stop := min(start + step, self.size))
+            file.write(self._mapped, self.pieces(start, stop))
+            self.evict(start, stop)
+        self._map(file.descriptor, mmap.MAP_SHARED)
+        self.file = file
 
     def idle(self, pages: range) -> list[int]:
         """Those that have no user, present or coming."""

@@ -16,7 +16,9 @@ from numpy.typing import DTypeLike
 
 from nearhit.cluster.disk.direct import open_direct
 from nearhit.cluster.disk.space import reserve
+from nearhit.errors import NearhitError
 from nearhit.state.errors import DiskFailed, TransferFailed
+from nearhit.state.offload import forks
 from nearhit.state.offload.banded import Banded
 from nearhit.state.offload.checked_file import CheckedFile, MirroredFile
 from nearhit.state.offload.mapping import Mapping
@@ -28,15 +30,6 @@ _PAGES_A_TASK = 2
 _QUEUE_DEPTH = 6
 
 Item = TypeVar("Item")
-_kept_from_forks = weakref.WeakSet[Mapping]()
-
-
-def _forbid_in_a_child() -> None:
-    for mapping in _kept_from_forks:
-        mapping.forbid()
-
-
-os.register_at_fork(after_in_child=_forbid_in_a_child)
 
 
 def in_memory(shape: tuple[int, ...], dtype: DTypeLike) -> np.ndarray:
@@ -193,9 +186,12 @@ class Pager:
         items: Sequence[Item],
         views_of: Callable[[Item], Iterable[np.ndarray]],
         ahead: int = 1,
+        may_change: bool = False,
     ) -> Iterator[Item]:
         """Each item in turn, with its views in use and those of the next `ahead` being read."""
         for index, item in enumerate(items):
+            if may_change:
+                self.part_from_forks(views_of(item))
             upcoming = [view for n in items[index + 1 :][:ahead] for view in views_of(n)]
             with self.using(views_of(item), upcoming):
                 yield item
@@ -211,10 +207,34 @@ class Pager:
         for mapping, _ in self._spans(views):
             mapping.file.on_damage = on_damage
 
-    def keep_from_forks(self, array: np.ndarray) -> None:
-        """A forked child gets a snapshot of ordinary memory, but would see a file change."""
+    def watch_forks(self, array: np.ndarray) -> None:
+        """Forked children keep its values, if `part_from_forks` comes before each change."""
         if mapping := self._mapping_of(array):
-            _kept_from_forks.add(mapping)
+            forks.watch(mapping)
+
+    def part_from_forks(self, views: Iterable[np.ndarray]) -> None:
+        """Leave their files to any children that still have them."""
+        for mapping in filter(forks.is_lent, (span.mapping for span in self._spans(views))):
+            self._release_abandoned()
+            with self._lock:
+                if any(mapping.pins) or mapping.pipelines:
+                    raise NearhitError(
+                        "an offloaded array can't be in two loops at once while a forked process "
+                        "has it. Join that process first, or start it with the method 'spawn'"
+                    )
+                mapping.pipelines += 1
+            try:
+                wait(set(mapping.moves.values()))
+                mapping.wanted.clear()
+                self._check()
+                mapping.move_to(self._open("an array that a forked process has", mapping.size))
+            except OSError as error:
+                self._failure = self._failure or error
+            finally:
+                with self._lock:
+                    mapping.pipelines -= 1
+                    self._lock.notify_all()
+            self._check()
 
     def is_offloaded(self, view: np.ndarray) -> bool:
         """Whether any of it lies on the disk."""
