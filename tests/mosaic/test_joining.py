@@ -253,3 +253,12 @@ def test_a_tile_of_another_sample_with_the_same_lattice_is_refused(as_tiles):
     volumes = [cut(2 + lattice() + 0.3 * texture(seed), c) for seed, c in enumerate(corners)]
     with pytest.raises(NearhitError):
         placing.place(as_tiles(volumes), motors, "x,y", False, POOL)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="nothing shows which tile is wrong")
+def test_a_small_step_in_density_is_taken_out(as_tiles):
+    corners, sample = true_corners(motors := motors_of(1, 2)), texture()
+    tiles = as_tiles([cut(sample, c) * f for c, f in zip(corners, (1, 1.06), strict=True)])
+    tile = placing.place(tiles, motors, "x,y", False, POOL).tiles[1]
+    whole = tile.read(box_of(np.zeros(3, int), tile.shape))
+    assert whole.mean() == pytest.approx(cut(sample, corners[1]).mean(), rel=0.02)

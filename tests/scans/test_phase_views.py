@@ -98,6 +98,10 @@ def test_absorption_alone_never_turns_a_usual_sample_in_air_into_pores(tmp_path)
         prepared(tmp_path, 1 / waves(lags(FITS)).conj())
 
 
+def test_faint_pores_beside_a_bead_show_that_the_medium_is_no_air(tmp_path):
+    assert prepared(tmp_path, waves(views_of(balls(28, -6, 6, 40, -0.008), BEAD)))[1].is_relative
+
+
 def test_grains_and_pores_in_an_even_medium_are_relative(tmp_path):
     lines = views_of(MEDIUM, balls(25, -6, 6, 40, -0.04), balls(25, -6, 6, 40, 0.06, seed=1))
     assert prepared(tmp_path, wrapped(lines), phase_sign="negative")[1].is_relative

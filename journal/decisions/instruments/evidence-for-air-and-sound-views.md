@@ -16,7 +16,7 @@ release: 0.7.0
 | Of those, wrong | 10, all light plates beside a bead | 0 |
 | 36 wide plates beside a bead: taken for air | 36 | 0 |
 | 24 even media with pores: taken for air | 20 | 0; 14 are asked for the sign |
-| 200 sound ones with spikes, halos, cloudy air, gaps or few views: stopped | 5 | the same 5, and 2 more are relative |
+| 200 sound ones with spikes, halos, cloudy air, gaps or few views: stopped | 5 | the same 5, and 1 more is relative |
 | 20 whose air holds a slowly drifting artefact: stopped | 0 | 16, for the sign; `--air` settles it |
 | 104 with rims, jumps, codes or markers: wrong | 70 | 0 |
 | 24 with views of smooth nonsense: wrong | 21 | 5, all wide, with 60 views |
@@ -32,6 +32,11 @@ release: 0.7.0
 Distant views give the spread by chance, so noise may be smooth. The views must be levelled on the quietest cells: a pillar's faint edge otherwise tilts the plane, smoothly in angle, and that passed for a texture.
 
 **Not done:** telling a drifting artefact from a texture by the direction in which it moves. An untilted sample's texture moves both ways at once, and relative densities are the safe mistake.
+
+## Hollows
+
+Nothing is lighter than air, so a hollow below the sides shows a medium. Judging it by the peak repeated the first mistake, since a bead hides faint pores, and it took one dense sample's halo for a hollow.
+A hollow now has to be deeper than the noise and a fifth of the matter within three cells. All 12 media with a bead and pores are then relative, and no sample with a halo is.
 
 ## Jumps
 

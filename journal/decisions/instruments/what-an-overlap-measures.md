@@ -8,8 +8,9 @@ release: 0.7.0
 
 **The problem.** [Matching](mosaics.md) trusted every coordinate of a peak, also along parallel lines.
 
-**The decision.** The overlap's slopes give three main directions. One is measured if the scores fall to half along it. If they don't, the slopes along that direction are matched, in which the lines vanish and any grains remain. If those don't agree either, the motors stand.
+**The decision.** The overlap's slopes give three main directions. One is measured if the scores fall to half within 6 pixels along it. If they don't, the slopes along that direction are matched, in which the lines vanish and any grains remain. If those don't agree either, the motors stand.
 Calling every ridge unmeasured would have left wires with a few grains up to 8 pixels off, which 0.6.0 placed well.
+Allowing the whole search for that fall let arcs of 100 pixels' radius slide by a pixel, and a wide tile's search is far longer.
 In the fit an unmeasured direction keeps a weight of 0.002 on the motors. Otherwise two overlaps whose lines differ by a degree would seem to measure it.
 
 Rows of three solved tiles of 96²×16, at 10,000 and 500 photons, with motors up to 6 pixels wrong:

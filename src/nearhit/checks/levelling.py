@@ -5,7 +5,7 @@ Air gives true densities. Without air each view is levelled on all its pixels.
 
 import numpy as np
 
-from nearhit.checks.phase_air import find_air, flatness
+from nearhit.checks.phase_air import find_air, has_hollows
 from nearhit.checks.phase_views import Sample, levelled, sample_views
 from nearhit.errors import NearhitError
 from nearhit.questions import Answer, ask
@@ -17,8 +17,6 @@ _SIGNS = {"positive": 1, "negative": -1, None: 0}
 _LEAST_CORRELATION = 0.5
 _LEAST_ONE_SIDEDNESS = 0.5
 _LEVEL_OVER_CONTRAST = 2
-_HOLLOW_OVER_FLAT = 2
-_HOLLOW_SHARE = 0.002  # of the cells
 
 
 def with_levelling(scan: Scan, checks: bool) -> Scan:
@@ -31,8 +29,7 @@ def with_levelling(scan: Scan, checks: bool) -> Scan:
     if (air := find_air(scan, sample, checks)) is not None:
         against_air = levelled(sample.phases[:, 1], air)
         sign = _sign_beside_air(scan, against_air, sign, checks)
-        lowest = np.nanquantile(sign * against_air / flatness(sample, against_air), _HOLLOW_SHARE)
-        if lowest < -_HOLLOW_OVER_FLAT and scan.source.air is None:
+        if scan.source.air is None and has_hollows(sample, sign * against_air, air):
             air, why = None, "parts of it are lighter than the medium at its sides"
     elif checks and not sign:
         advice = (

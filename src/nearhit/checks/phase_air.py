@@ -23,6 +23,8 @@ _LEAST_AIR_REACH = 0.2  # of the frame, each way
 _LEAST_TURNING = 0.1  # the correlation of neighbouring views
 _MOST_MOVE = 6  # cells, from one view to the next
 _PARTS = 4  # of each side, in which the texture moves alike
+_HALO, _HALO_CELLS = 0.2, 7  # of the densest cell in a square of this side
+_HOLLOW_SHARE = 0.002  # of the cells
 _MOST_LEVEL_JUMP = 0.5  # of the spread of the sample's own changes
 
 
@@ -61,7 +63,17 @@ def find_air(scan: Scan, sample: Sample, checks: bool) -> np.ndarray | None:
     return _without_rim(air, known) if is_air else None
 
 
-def flatness(sample: Sample, views: np.ndarray) -> np.ndarray:
+def has_hollows(sample: Sample, views: np.ndarray, air: np.ndarray) -> bool:
+    """Whether parts of these levelled views are lighter than the air, beyond a halo of matter's."""
+    from scipy import ndimage  # slow to import
+
+    views = np.nan_to_num(views)
+    nearby = ndimage.maximum_filter(views.clip(0), _HALO_CELLS, axes=(1, 2))
+    noise = np.maximum(sample.noise, views[:, air].std())
+    return bool(np.mean(-views > _HALO * nearby + _DEVIATIONS * noise) > _HOLLOW_SHARE)
+
+
+def _flatness(sample: Sample, views: np.ndarray) -> np.ndarray:
     """For each cell of these levelled views, how far from 0 it may be and still pass for flat."""
     peak = np.fmax.reduce(np.abs(views), axis=None)
     return np.asarray(_AIR_OVER_PEAK * peak + _DEVIATIONS * sample.noise)
@@ -72,7 +84,7 @@ def _flat_cells(sample: Sample, known: np.ndarray, seeds: np.ndarray, is_named: 
     flat = seeds
     for remaining in reversed(range(_FITS)):
         worst = np.fmax.reduce(np.abs(views := levelled(sample.phases[:, 1], flat)), axis=0)
-        limit = flatness(sample, views)
+        limit = _flatness(sample, views)
         if remaining == _FITS - 1 and not is_named and flat.any():  # a holder may cross the sides
             limit = np.maximum(limit, np.median(worst[flat]))
         flat = known & (worst <= limit)

@@ -20,8 +20,8 @@ _FAINT, _STANDS_OUT = 0.1, 6.0
 """Noisy ones need this correlation, and so many times the spread of that at other shifts."""
 _AS_GOOD = 0.97
 """Of the best peak. Among a regular structure's peaks that are as good, the motors decide."""
-_RIDGE = 0.5
-"""Of the peak. If the scores stay above this along a line, the peak may be noise on a ridge."""
+_RIDGE, _PEAK_REACH = 0.5, 6
+"""Scores that stay above this share of a peak for so many pixels may be a ridge with noise."""
 _RIDGE_WIDTH = 2.0  # pixels from the motors' place, over which a ridge's scores are faded out
 
 
@@ -124,8 +124,8 @@ def _stands_out(scores: np.ndarray, peak: np.ndarray) -> bool:
 
 
 def _falls(scores: np.ndarray, peak: np.ndarray, direction: np.ndarray) -> bool:
-    """Whether the scores fall off from this peak along a line, within the search."""
-    steps = np.arange(-max(scores.shape), max(scores.shape) + 1)
+    """Whether the scores fall off from this peak along a line."""
+    steps = np.arange(-_PEAK_REACH, _PEAK_REACH + 1)
     places = peak[:, None] + direction[:, None] * steps
     line = ndimage.map_coordinates(np.where(scores, scores, np.nan), places, order=1, cval=np.nan)
     return bool((line < _RIDGE * scores[*peak]).any())
