@@ -139,6 +139,13 @@ def test_every_spoilt_view_is_named_in_one_stop(tmp_path, width, spoil, cause):
     assert len(prepared(tmp_path, frames, phase_sign="negative", skip_proj="3,9,58")[0]) == 117
 
 
+def test_a_jump_is_named_by_its_view_wherever_that_lies(tmp_path):
+    frames = with_planes(-lags(FITS))
+    frames[:8, 30:38, 40:48] += 2 * np.pi * (np.arange(8) % 2)[:, None, None]
+    with pytest.raises(OpenQuestions, match="--skip-proj 1,3,5,7 "):
+        prepared(tmp_path, frames)
+
+
 @pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="no two views are alike")
 def test_a_view_of_nonsense_is_named_among_far_apart_views_of_fine_texture(tmp_path):
     _nonsense(frames := views_of(balls(400, -6, 6, 20_000), tilt=8))

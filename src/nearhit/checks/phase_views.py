@@ -210,10 +210,10 @@ def _measure(
         jumps = np.count_nonzero(np.abs(excesses - _TURN * turns) < _JUMP_TOLERANCE)
         if jumps >= max(_FEWEST_JUMPS, len(excesses) / 2):
             anew = grid.means(unwrapped(np.exp(1j * phase), None))
-            found = found._replace(fault=_JUMPS, rewrapped=anew)
+            return found._replace(fault=_JUMPS, rewrapped=anew)
         if is_sampled and len(steps) >= _FEWEST_JUMPS:
             phase = np.angle(np.exp(1j * phase))
-            found = found._replace(smoothed=grid.means(phase + turns_of_a_binned_copy(phase)))
+            return found._replace(smoothed=grid.means(phase + turns_of_a_binned_copy(phase)))
     return found
 
 
@@ -239,10 +239,14 @@ def _plain(view: _View, instead: np.ndarray | None = None) -> np.ndarray:
 
 def _check_rewrapping(scan: Scan, threes: list[_View]) -> None:
     """Resampling spreads a jump over several pixels, but the views then still disagree by turns."""
-    given, anew = [*map(_plain, threes)], [_plain(view, view.smoothed) for view in threes]
-    changes = [np.square(np.subtract(each[::3], each[1::3])).sum() for each in (given, anew)]
+    pairs = [*zip(threes[::3], threes[1::3], strict=True)]
+    views = [view for pair in pairs if not (pair[0].fault or pair[1].fault) for view in pair]
+    if all(view.smoothed is None for view in views):
+        return
+    given, anew = [*map(_plain, views)], [_plain(view, view.smoothed) for view in views]
+    changes = [np.square(np.subtract(each[::2], each[1::2])).sum() for each in (given, anew)]
     # Wrapping also shrinks true steep structure, but leaves it less alike.
-    alike = [np.mean([*map(_likeness, each[::3], each[1::3])]) for each in (given, anew)]
+    alike = [np.mean([*map(_likeness, each[::2], each[1::2])]) for each in (given, anew)]
     if changes[1] < _REWRAPPED_CHANGE * changes[0] and alike[1] > alike[0]:
         raise NearhitError(
             f"the phase in {scan.source.path} jumps by 2π, as if it had been shifted or levelled "
