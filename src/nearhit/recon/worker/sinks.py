@@ -31,9 +31,9 @@ from nearhit.recon.worker import kept_parts
 from nearhit.recon.worker.misfit import Measured
 from nearhit.scans.volumes import staging, writing
 from nearhit.scans.volumes.coding import Coding
-from nearhit.scans.volumes.spec import VolumeSpec, tagged
+from nearhit.scans.volumes.spec import VolumeSpec, doubtful_name, is_doubtful_name, tagged
 from nearhit.scans.volumes.staging import Draft
-from nearhit.scans.volumes.target import doubtful_name, is_doubtful_name
+from nearhit.scans.volumes.target import check_replaceable
 from nearhit.spans import length
 from nearhit.state.errors import DiskFailed
 from nearhit.state.ledger import job_of
@@ -59,10 +59,10 @@ class Sink(ABC):
 
     def __init__(
         self, record: JobRecord, team: Team, mesh: Mesh, backend: HostBackend, files: Files,
-        findings: Findings, levels: list[Levels | None], solve: str,
+        findings: Findings, levels: list[Levels | None], solve: str, labels: dict[str, Any],
     ) -> None:  # fmt: skip
         """`solve` tells these voxels from those of other epochs, as a draft's `Layout` does."""
-        self._levels, self._solve = levels, solve
+        self._levels, self._solve, self._labels = levels, solve, labels
         self._record, self._team, self._mesh = record, team, mesh
         self._backend, self._files, self._findings = backend, files, findings
         self._node = team.members[mesh.rank]
@@ -91,7 +91,8 @@ class Sink(ABC):
         """Collective. With the scales that their voxels need."""
         self.codings = list(map(Rows.coding, mine, volumes))
         pairs = zip(volumes, self.codings, strict=True)
-        return [replace(each, parameters=each.parameters | own.labels) for each, own in pairs]
+        labels = self._labels
+        return [replace(v, parameters=v.parameters | own.labels | labels) for v, own in pairs]
 
     def _rows(self, prepared: PreparedJob) -> list[Rows]:
         volumes = zip(self._backend.volumes, self._levels, strict=True)
@@ -205,8 +206,9 @@ def _write_parts(
         here.declare(like.run, like.epoch)
     for volume, rows in zip(volumes, mine, strict=True):
         part = _part(volume, place, here.folder(job_of(like.run)), like.run)
-        if os.path.lexists(part.path) and not part.overwrite:
-            staging.check(part)  # it refuses, and another team would be no remedy
+        if os.path.lexists(part.path):  # if that is refused, another team would be no remedy
+            with staging.explained(part):
+                check_replaceable(part)
         with _on_own_disk():
             staging.prepare(part, like.run)
             staging.check(part)
@@ -233,8 +235,8 @@ def _name_parts(node: Member, drafts: list[Draft], all_rows: int) -> None:
     if drafts:
         first, names = drafts[0], [Path(draft.spec.path).name for draft in drafts]
         rows = first.spec.shape[1], all_rows
-        here = Parts(node.data_dir)
-        naming = here.naming(first.run, first.epoch, names, rows, first.spec.pixel_size)
+        here, size, labels = Parts(node.data_dir), first.spec.pixel_size, first.spec.parameters
+        naming = here.naming(first.run, first.epoch, names, rows, size, labels.get("iterations", 0))
         with staging.explained(first.spec), naming:
             for draft in drafts:
                 staging.publish(draft)
