@@ -34,7 +34,7 @@ def test_the_command_solves_on_one_card_and_saves_on_two_disks(scan, on_cpu, tmp
     output = process.communicate()[0]
     assert process.returncode == 0, output
     report = json.loads((tmp_path / "r").read_text())
-    assert (report["device"], report["nodes"], report["saved"]) == ("cuda", 1, [5, 10])
+    assert (report["device"], report["nodes"], report["saved"]) == ("cuda", 1, [0, 5, 10])
     assert report["cache"] and distance(read(tmp_path / "v.h5"), read(on_cpu.volumes[0])) < 0.01
 
 

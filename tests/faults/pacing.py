@@ -32,8 +32,15 @@ def goes_on(rig, without=()):
 
 
 def with_a_save(rig):
-    if not rig.last_save():
+    """Of the state, if the job saves often. The data term's comes before it."""
+    least = int(0 < (rig.scenario.save_every or 0) <= 5)
+
+    def has_one():
+        return (save := rig.last_save()) and save.iteration >= least
+
+    if not has_one():
         rig.advance(5)
+        rig.wait(has_one, "a save", rule="second copies")
     rig.wait_for_two_copies()
 
 

@@ -52,7 +52,7 @@ def unsynced_folder(module):
 
 @plant("nearhit.state.ledger")
 def old_epoch_commit(module):
-    def commit(self, run, saved):
+    def commit(self, run, saved, version=None):
         return self._change(lambda record: module.replace(record, saved=saved))
 
     module.Ledger.commit = commit
@@ -65,7 +65,7 @@ def early_collection(module):
     @around(module.Saver, "_store_manifest")
     def _(store, self, manifest):
         if self._saved:
-            self._collect(manifest.iteration, module.by_pack(manifest.tiles), {})
+            self._collect(manifest.iteration, module.by_pack(manifest.tiles))
         return store(self, manifest)
 
 

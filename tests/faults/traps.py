@@ -203,10 +203,10 @@ def _add_steps(rig, reach, note):
             return commit(self, iteration, tiles, *more)
 
         @around(module.Ledger, "commit")
-        def _(commit, self, run, saved):
+        def _(commit, self, run, saved, *more):
             note("sight", manifest=saved.manifest.pack, copies=_look(rig, run, listed.tiles))
             reach("commit.swapping")
-            return commit(self, run, saved)
+            return commit(self, run, saved, *more)
 
 
 def _look(rig, run, tiles):

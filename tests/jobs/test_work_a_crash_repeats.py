@@ -71,9 +71,9 @@ def test_saves_that_keep_failing_are_tried_ever_less_often(job):
 
 
 def test_with_save_every_a_failed_or_missed_save_does_not_wait_for_the_next_multiple(job):
-    assert job(failing=(), every=30)[1] == [30, 60, 90]
-    assert job(failing=[30], every=30)[1] == [33, 60, 90]
-    assert job(failing=(), every=30, one_disk=range(55, 65))[1] == [30, 65, 90]
+    assert job(failing=(), every=30)[1] == [0, 30, 60, 90]
+    assert job(failing=[30], every=30)[1] == [0, 33, 60, 90]
+    assert job(failing=(), every=30, one_disk=range(55, 65))[1] == [0, 30, 65, 90]
 
 
 def after_failures(*dates, saves=None):
@@ -100,7 +100,7 @@ def test_a_planned_change_of_team_adds_no_save(job):
 
 
 def test_no_save_is_added_to_those_asked_for_while_the_job_reaches_them(job):
-    assert job((), 30, team=after_failures(-30, -SET_UP, saves=[0, 30]))[1] == [30, 60, 90]
+    assert job((), 30, team=after_failures(-30, -SET_UP, saves=[0, 30]))[1] == [0, 30, 60, 90]
 
 
 def test_after_an_epoch_that_gained_nothing_the_first_iteration_is_saved(job):

@@ -14,10 +14,10 @@ class Programs(msgspec.Struct, frozen=True):
     """What an agent runs. They are given by name because they live in the layers above."""
 
     cache: str = "nearhit.cache.server.service:serve"  # called with a `CacheSetup`
-    state: str = "nearhit.state.disks.service:StateService"  # made with cluster, data folder, disk
+    state: str = "nearhit.state.disks.service:StateService"  # see `Agent._open_state`
     worker: str = "nearhit.recon.worker.main:main"  # reads an `Assignment` from stdin
     caretaker: str = "nearhit.recon.agent.caretaker:start"  # called with cluster and `NodeOptions`
-    drain: str = "nearhit.jobs.worker.drain:until_unneeded"  # called with cluster and `Member`
+    drain: str = "nearhit.jobs.worker.drain:until_unneeded"  # see `Agent._drain`
 
 
 class NodeOptions(msgspec.Struct, frozen=True, kw_only=True):

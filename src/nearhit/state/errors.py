@@ -15,6 +15,10 @@ class SaveDelayed(NearhitError):
     """This save did not reach two disks. The last save stands, and a later one may succeed."""
 
 
+class RecordChanged(SaveDelayed):
+    """The job's record has changed since a save's copies were counted. A holder may have left."""
+
+
 class FewerCopies(SaveDelayed):
     """A save is on two disks, which is enough to commit it, but not on all that it should be."""
 

@@ -18,7 +18,7 @@ from msgspec.structs import replace
 from nearhit.clock import awake
 from nearhit.cluster.registry.base import Race, Record, Registry, RegistryUnavailable
 from nearhit.state import records
-from nearhit.state.errors import Fenced, SaveDelayed, UnknownJob
+from nearhit.state.errors import Fenced, RecordChanged, SaveDelayed, UnknownJob
 from nearhit.state.records import JobRecord, Receipt, Saved, Status
 from nearhit.state.steps import reached
 
@@ -249,8 +249,11 @@ class Ledger:
         reached("recover.epoch_raised", run=record.run, epoch=record.epoch, iteration=iteration)
         return record
 
-    def commit(self, run: str, saved: Saved) -> JobRecord:
-        """Make `saved` the last save. Needs the current epoch, and never lowers the iteration."""
+    def commit(self, run: str, saved: Saved, version: int | None = None) -> JobRecord:
+        """Make `saved` the last save. Needs the current epoch, and never lowers the iteration.
+
+        `version` is the record's from before the save's copies were counted.
+        """
 
         def advance(record: JobRecord) -> JobRecord:
             if record.saved == saved:
@@ -263,9 +266,22 @@ class Ledger:
                     f"the save of iteration {saved.iteration} was overtaken by that of "
                     f"iteration {record.saved.iteration}"
                 )
+            if saved.manifest.pack == record.given_up:
+                raise SaveDelayed(f"the save of iteration {saved.iteration} was given up")
+            if version not in (None, record.version):
+                raise RecordChanged("the job's record changed while its save was being committed")
             return replace(record, saved=saved, saves=sorted({*record.saves, saved.iteration}))
 
         return self._change(advance)
+
+    def give_up(self, manifest: str = "") -> JobRecord:
+        """Void any commit that is under way, and for good that of the save with this `manifest`.
+
+        The result's last save is that one only if it had been committed already.
+        """
+        return self._change(
+            lambda record: replace(record, given_up=manifest or record.given_up), force=True
+        )
 
     def set_status(
         self, epoch: int | None, status: Status, message: str = "", run: str | None = None
@@ -361,7 +377,10 @@ class Ledger:
             raise Fenced(f"Job {self._job} is {record.status}")
 
     def _change(
-        self, change: Callable[[JobRecord], JobRecord], absent: JobRecord | None = None
+        self,
+        change: Callable[[JobRecord], JobRecord],
+        absent: JobRecord | None = None,
+        force: bool = False,
     ) -> JobRecord:
         outcome: list[JobRecord] = []
 
@@ -371,7 +390,7 @@ class Ledger:
             if before is None:
                 raise self._unknown()
             after = change(before)
-            if after == stored:
+            if after == stored and not force:
                 outcome.append(after)
                 return True
             value = msgspec.json.encode(replace(after, version=0))

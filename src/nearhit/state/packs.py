@@ -31,6 +31,8 @@ from nearhit.state.steps import reached
 
 EXTENT_SIZE = 2 << 20
 BLOCK_SIZE = 4 << 20
+KEPT_FREE = 2 << 20
+"""No pack takes a disk's last bytes. The registry, receipts and logs need them to free any."""
 FORMAT = 1
 """For people and tools. No reader heeds it, since the manifest has its own."""
 _MAGIC = b"nearhit pack"
@@ -196,7 +198,7 @@ class PackWriter:
         try:
             reached("pack.opened", **self._details)
             # A full disk shows now, before anything is sent.
-            reserve(self._file, size + most_parity_bytes(size))
+            reserve(self._file, size + most_parity_bytes(size), kept_free=KEPT_FREE)
             self._write(0, header)
         except BaseException:
             self.close()

@@ -135,6 +135,8 @@ class JobRecord(msgspec.Struct, frozen=True):
     """Whether its specification is stored under the run's name, as that of a lost run is."""
     displaced: list[str] = []
     """The unfinished runs whose place it has taken. Their saves stay until it ends."""
+    given_up: str = ""
+    """The manifest's pack of the latest save that its leader has given up, and may be deleting."""
 
     def without_team(self, epoch: int) -> "JobRecord":
         former = self.team or self.former_team

@@ -98,7 +98,7 @@ def test_so_is_a_leader_that_alone_cannot_reach_the_registry(scan, tmp_path, mon
     with local.private(tmp_path / "cluster", 3) as cluster:
         run = solve(scan, tmp_path, "--cluster", cluster.spec, "--out-on-nodes", "--save-every", 10)
     assert "node node0 can't reach the registry" in json.dumps(run["recoveries"])
-    assert run["saved"] == [10, 20]
+    assert run["saved"] == [0, 10, 20]
 
 
 def test_the_user_hears_of_a_wait_for_the_command_that_the_leader_does_not_share(

@@ -35,7 +35,7 @@ def test_the_first_saves_state_does_not_stay_on_disk_with_the_data_term(tmp_path
         if (progress.saved_iteration or 0) >= 20:
             raise KeyboardInterrupt
 
-    options = {"slices": simulator.slices, "nodes": 2, "no_cache": True, "save_every": 5}
+    options = {"slices": simulator.slices, "nodes": 2, "no_cache": True, "save_every": 1}
     with pytest.raises(KeyboardInterrupt):
         nearhit.reconstruct(
             tmp_path / "scan.h5", lamino_angle=TILT, out=tmp_path / "v.h5", iterations=10_000,
@@ -45,7 +45,7 @@ def test_the_first_saves_state_does_not_stay_on_disk_with_the_data_term(tmp_path
     first = min(int(pack.name.split("-")[1]) for pack in packs)
     kept = sum(pack.stat().st_size for pack in packs if int(pack.name.split("-")[1]) == first)
     padding_and_parity = kept - 2 * needs.volume  # a state would add twice `needs.solver`
-    assert first == 5 and 0 <= padding_and_parity < needs.solver / 2
+    assert first == 1 and 0 <= padding_and_parity < needs.solver / 2
 
 
 @pytest.mark.parametrize(

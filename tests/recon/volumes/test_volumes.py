@@ -63,7 +63,7 @@ def test_a_sweep_gives_each_weight_its_own_volume(tmp_path):
 
 def test_save_every_fixes_the_interval(scan, tmp_path):
     _, report = solve(scan, tmp_path / "v.h5", iterations=12, save_every=4, nodes=2)
-    assert report.saved == [4, 8, 12]
+    assert report.saved == [0, 4, 8, 12]
 
 
 def test_one_node_says_that_nothing_is_saved(scan, tmp_path):

@@ -17,6 +17,7 @@ from typing import Any
 from nearhit.cluster import last_user
 from nearhit.cluster.agent import cache_process, children, watch
 from nearhit.cluster.agent.cache_supervisor import CacheSupervisor
+from nearhit.cluster.agent.departure import Departure
 from nearhit.cluster.agent.presence import Presence
 from nearhit.cluster.agent.workers import Workers
 from nearhit.cluster.data_folder import DataFolder
@@ -60,7 +61,8 @@ class Agent:
         self._machine_memory = machine_memory()
         self._requests = 0
         self._inviting = deque[Address](maxlen=1)
-        self._draining = self._stopping = self._has_relabelled = False
+        self._stopping = self._has_relabelled = False
+        self._departure = Departure()
         self._drain_error: Exception | None = None
         self._folder = self._take_folder()
         self._alarm, self._bell = socket.socketpair()
@@ -111,7 +113,7 @@ class Agent:
         events.register(self._alarm, select.POLLIN)
         events.register(self._metrics, select.POLLIN)
         while not self._stopping and not self._presence.ended:
-            if self._draining and not drain.ident:
+            if self._departure.is_draining and not drain.ident:
                 drain.start()
             self._tend_disk()
             due = min(self._cache.tend(), self._tend_workers(self._cluster.roster.view.jobs))
@@ -138,14 +140,15 @@ class Agent:
 
     def _stop(self, number: int, _: object) -> None:
         if number == signal.SIGTERM and not self._options.cache_only:
-            self._draining = True
+            self._departure.is_draining = True
         else:
             self._stopping = True
 
     def _drain(self) -> None:
         try:
             self._presence.refresh_soon()
-            pkgutil.resolve_name(self._options.programs.drain)(self._cluster, self._presence.member)
+            drain = pkgutil.resolve_name(self._options.programs.drain)
+            drain(self._cluster, self._presence.member, self._departure)
         except Exception as error:
             self._drain_error = error
         finally:
@@ -198,7 +201,7 @@ class Agent:
         if self._options.cache_only:
             return None
         service = pkgutil.resolve_name(self._options.programs.state)
-        return service(self._cluster, self._folder.path, self._folder.disk)
+        return service(self._cluster, self._folder.path, self._folder.disk, self._departure)
 
     def _serve(self, service: str, handler: Callable[[Connection], None]) -> Server:
         options = self._options
@@ -274,7 +277,7 @@ class Agent:
             name=options.name,
             host=self._host,
             rack=options.rack or slurm_rack(),
-            draining=self._draining,
+            draining=self._departure.is_draining,
             cache_only=options.cache_only,
             agent=self._advertised(self._state_server.address),
             control=self._advertised(self._control_server.address),

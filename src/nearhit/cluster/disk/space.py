@@ -18,12 +18,14 @@ _fallocate.argtypes = (ctypes.c_int, ctypes.c_int, ctypes.c_int64, ctypes.c_int6
 
 
 @waits.on(waits.FILE)
-def reserve(descriptor: int, size: int, *, fill: bool = False) -> None:
+def reserve(descriptor: int, size: int, *, fill: bool = False, kept_free: int = 0) -> None:
     """Give an empty file `size` bytes, or raise OSError if the disk has no room for them.
 
     Where the file system cannot allocate, the room is only checked, unless `fill` asks for it to
-    be taken by writing zeros.
+    be taken by writing zeros. The disk must be left with `kept_free` bytes.
     """
+    if kept_free:
+        _check_room(descriptor, size + kept_free)
     while _fallocate(descriptor, 0, 0, size):
         code = ctypes.get_errno()
         if code in (errno.EOPNOTSUPP, errno.ENOSYS, errno.EINVAL):
@@ -34,6 +36,8 @@ def reserve(descriptor: int, size: int, *, fill: bool = False) -> None:
             return
         if code != errno.EINTR:
             raise OSError(code, os.strerror(code))
+    if kept_free:  # another file may have been given its room at the same time
+        _check_room(descriptor, kept_free)
 
 
 def _check_room(descriptor: int, size: int) -> None:

@@ -78,13 +78,17 @@ class Commands:
         self._open: set[Connection] = set()
         self._calls: set[_Call] = set()
         self._askers, self._heard_at, self._refused = 0, awake(), False
+        self._missed_at: float | None = None
+        """When a request last gave up, if no command has been heard since."""
         self._unwatched = threading.Lock()
         mesh.on_end(self._close)
 
     @property
     def notice(self) -> str:
         """Empty unless a request waits, and no command is heard."""
-        silent = self._silence() > _SILENT_SECONDS
+        silent, missed_at = self._silence() > _SILENT_SECONDS, self._missed_at
+        if missed_at is not None and (self._askers or awake() - missed_at < _SILENT_SECONDS):
+            return WAITING  # also while the job tries to park, or it would seem to advance
         return WAITING if self._askers and (silent or self._refused) else ""
 
     @property
@@ -100,7 +104,7 @@ class Commands:
                 return self._ask_collector(self.collector, request, payload)
             while not (reply := self.try_asking(request, payload, None)):
                 if self._silence() > self.longest_absence:
-                    self.was_absent = True
+                    self.was_absent, self._missed_at = True, awake()
                     raise CommandGone(WAITING)
                 if self._silence() > PATIENCE:
                     self.gave_up = True
@@ -225,7 +229,7 @@ class Commands:
 
     def _hear(self, call: _Call) -> None:
         call.heard_at = self._heard_at = awake()
-        self._refused = False
+        self._refused, self._missed_at = False, None
 
     def _silence(self) -> float:
         """Seconds since any command was heard."""

@@ -14,6 +14,7 @@ from typing import Protocol
 import numpy as np
 
 from nearhit.cache.local.codes import Damaged
+from nearhit.clock import awake
 from nearhit.cluster.registry.base import RegistryUnavailable
 from nearhit.errors import NearhitError
 from nearhit.jobs.kinds import Seat
@@ -40,6 +41,8 @@ _RECENT = 10
 PARK_AFTER = 60.0
 """Seconds for which a solved job keeps its nodes while it lacks a command."""
 _PARKING_SECONDS = 5.0
+_PARK_AGAIN_SECONDS = 10.0
+_PARK_NOW = "park now"
 
 RECOVERABLE = (
     MeshBroken,
@@ -122,6 +125,8 @@ class BaseEpoch(ABC):
         )
         registry = Party("the registry", lambda: link.registry_is_down, link.reaches_the_registry)
         self._outside = Outside(mesh, [self._command, registry], self._node.life in team.left_out)
+        self._is_solved, self._hurried_at = False, -math.inf
+        mesh.control.on_message(_PARK_NOW, self._park_now)
 
     def run(self) -> None:
         """Returns once the job is done or suspended. Raises if the epoch ends first."""
@@ -223,9 +228,8 @@ class BaseEpoch(ABC):
 
     def _note_solved(self, solver: Solver) -> None:
         """From now on the job may be parked. One without iterations calls this itself."""
-        self._solver = solver
-        if self._saving.can_save:
-            self._link.await_commands_for(PARK_AFTER)
+        self._solver, self._is_solved = solver, True
+        self._link.await_commands_for(PARK_AFTER)
 
     def _steer(self, length: int) -> None:
         """Collective. A request counts once, so the solver may also choose its own end."""
@@ -239,29 +243,35 @@ class BaseEpoch(ABC):
         """Collective, after `CommandGone`. Save the solved state, and give up the nodes.
 
         The agents then end the workers. This returns if the job stays, or a command has come.
+        Whatever stands in the way, it is tried again.
         """
         mesh, saving = self._mesh, self._saving
         if not mesh.allreduce(np.array([self._link.has_awaited_commands()], np.int64))[0]:
             return
-        last = self._solver.iteration
-        order, may_park = Order.NONE, self._leads and self._is_queued()
-        if may_park and saving.wait() and last not in saving.confirmed:
+        last, order, is_queued = (
+            self._solver.iteration,
+            Order.NONE,
+            self._leads and self._is_queued(),
+        )
+        must_save = self._leads and (is_queued or self._changes.drain) and saving.can_save
+        if must_save and saving.wait() and last not in saving.saved:
             order = saving.decide(last, True) if last else Order.DATA
         if order := Order(mesh.share(int(order), int)):
             self._save(last, order, self._notes() if self._leads else b"", pool)
             saving.wait_until_idle()
-        if not mesh.share(may_park and last in saving.confirmed, bool):
-            self._link.await_commands_for(math.inf)
-        elif self._leads and not self._link.reaches_a_command():
+        may_ever_park = mesh.share(is_queued is not False, bool)
+        again = min(PARK_AFTER, _PARK_AGAIN_SECONDS)
+        self._link.await_commands_for(again if may_ever_park else math.inf)
+        if is_queued and last in saving.confirmed and not self._link.reaches_a_command():
             with suppress(RegistryUnavailable):
                 Queue(self._cluster).park(self._job)
                 mesh.ended.wait(_PARKING_SECONDS)
 
-    def _is_queued(self) -> bool:
-        """A private cluster's job is not, since its nodes end with its command."""
+    def _is_queued(self) -> bool | None:
+        """A private cluster's job is not, since its nodes end with its command. None if unknown."""
         with suppress(RegistryUnavailable):
             return bool(Queue(self._cluster).ticket(self._job))
-        return False
+        return None
 
     def _vote(self, pace: Pace) -> list[float]:
         """What to save, whether to stop or to wait for saves, the copies, whether a first save is
@@ -344,11 +354,25 @@ class BaseEpoch(ABC):
             self._mesh.ended.wait(_BEAT)
 
     def _look_for_drains(self) -> None:
-        """A team that waits for its command reaches no next iteration, so it lets them go now."""
+        """A team that waits for its command reaches no next iteration, so it lets them go now.
+
+        One that has solved its job saves that first.
+        """
         self._changes.note_roster(self._team.members, self._cluster.roster.refresh(_BEAT).members)
-        is_saving = self._started and self._saving.was_busy_within(0)
-        if (drain := self._changes.drain) and self._progress.awaits_command and not is_saving:
+        if not ((drain := self._changes.drain) and self._progress.awaits_command):
+            return
+        if self._is_solved and self._solver.iteration not in self._saving.saved:
+            if awake() - self._hurried_at > _PARK_AGAIN_SECONDS:
+                self._hurried_at = awake()
+                self._park_now()
+        elif not (self._started and self._saving.was_busy_within(0)):
             self._mesh.end_with(drain.ending)
+
+    def _park_now(self, *_: object) -> None:
+        """Stop waiting for a command, here and further down the tree."""
+        self._link.await_commands_for(0.0)
+        for child in self._mesh.children:
+            self._mesh.control.post(child, (_PARK_NOW, 0, 0))
 
     def _look_for_urgent_jobs(self) -> None:
         """A team gives way at a save, or at once in its set-up unless it has waited long.

@@ -11,6 +11,7 @@ from collections.abc import Callable, Iterator
 from concurrent.futures import Executor
 from contextlib import contextmanager
 from enum import IntFlag
+from functools import partial
 
 import msgspec
 import numpy as np
@@ -24,6 +25,7 @@ from nearhit.jobs.worker.save_schedule import LONGEST_GAP, Schedule
 from nearhit.state.arrays import Saves
 from nearhit.state.errors import Fenced, SaveDelayed, StateLost
 from nearhit.state.node_arrays import NodeArrays, Part
+from nearhit.state.packs import most_parity_bytes
 from nearhit.state.records import JobRecord, Manifest, Tile, array_of
 from nearhit.state.saves import tiling
 from nearhit.state.saves.guard import LOOK_SECONDS, CopyGuard, pause_after_scrub
@@ -99,6 +101,7 @@ class Saving:
         self.saved = list(saved)
         self._tried = max(saved, default=0)
         """The iteration of the last save that was begun."""
+        self._furthest_tried = 0
         self.seconds: list[float] = []
         self._delay = "" if saver.can_save else _ONE_DISK
         self._slow_disks: set[str] = set()
@@ -141,6 +144,9 @@ class Saving:
         mesh.control.on_message(
             _BECAUSE, lambda _, __, text: self._note_delay(bytes(text).decode())
         )
+        saver.on_late_commit = lambda late: self._note_commit(late, late.iteration, late.tiles)
+        if mesh.rank == 0 and not saver.record.saved and saver.record.epoch > 1:
+            self._in_background(partial(saver.clear_away, 0, None))
 
     @property
     def notice(self) -> str:
@@ -190,6 +196,11 @@ class Saving:
     def _bytes_of(self, order: Order) -> int:
         return sum(part.values.nbytes for part in self.parts(order))
 
+    def disk_bytes(self, order: Order) -> int:
+        """About what all copies of this node's part of such a save take."""
+        size = self._bytes_of(order)
+        return self._saver.copies * (size + most_parity_bytes(size))
+
     def load(self, parts: list[Part], cores: int) -> None:
         """Fill these parts from that save, or raise `StateLost`."""
         manifest = self.manifest
@@ -232,7 +243,7 @@ class Saving:
         lasting = [part.array for part in self.parts(Order.DATA)]
         if is_whole and tiling.as_saved(manifest, lasting) == [*map(tiling.described, lasting)]:
             tiles = self._lasting_of(manifest.tiles)
-            self._lasting = None if self._saver.should_save_anew(tiles) else tiles
+            self._lasting = None if self._saver.should_save_anew else tiles
         if self._saver.can_save:
             verify = self._follows_a_failure
             self._in_background(lambda: self._saver.repair(manifest, verify))
@@ -313,12 +324,15 @@ class Saving:
             return Order.EVERYTHING
         needs_its_start = last and not (self.saved or self.starts_from_zero)
         if urgent or needs_its_start or (self._every and iteration % self._every == 0):
-            due = self.wait()
+            if (due := self.wait()) and urgent and self._saver.is_in_doubt:
+                self._clear_away()  # this one may have no second try
         elif not last and self._expects_a_failure(iteration):
             due = True
         elif self._every:
             missed = self._tried < iteration - iteration % self._every
             due = self._is_idle() and (missed or self._is_time_to_retry())
+            if not (due or last or self.saved or self._retry_after) and self._idle.is_set():
+                return Order.DATA
         elif last:
             is_quick = self._schedule.duration < _WAIT_BEFORE_WRITING
             due = is_quick and len(self.saved) < LEAST and self.wait(_WAIT_BEFORE_WRITING)
@@ -430,6 +444,7 @@ class Saving:
             self._clear_the_way()
         self._patience_at_the_end = self._schedule.seconds_of_long_writing(awake() - self._began)
         self._began, self._tried = awake(), iteration
+        self._furthest_tried = max(self._furthest_tried, iteration)
         self._stands_by = Order.STANDBY in order and self._mesh.rank == 0
         self._schedule.note_save(self._bytes_of(order) / max(self._bytes_of(Order.STATE), 1))
         pause = 2 * self._retry_after if self._retry_after else _RETRY_GAP
@@ -439,7 +454,7 @@ class Saving:
             staged = self._stage(iteration, order, pool)
         except (OSError, SaveDelayed) as error:
             staged = self._blame(error)
-        self._in_background(lambda: self._complete(iteration, order, staged, meta))
+        self._in_background(lambda: self._complete_or_clear(iteration, order, staged, meta))
         if Order.REGROUP in order:
             self._end_after_saving(iteration)
 
@@ -470,6 +485,19 @@ class Saving:
         self._saver.reopen()
         self._mesh.check()
         self._saver.avoid(lives)
+        if self._mesh.rank == 0 and self._retry_after:
+            self._clear_away()
+        self._mesh.share(None, None)
+
+    def _clear_away(self) -> None:
+        """Leader, while no save is under way."""
+        self._saver.clear_away(self._furthest_tried + 1, self.manifest)
+
+    def make_room(self) -> None:
+        """Collective. Leave only the last save on the disks, once a running one has ended."""
+        if self._mesh.rank == 0 and self.wait():
+            self._clear_away()
+        self._mesh.share(None, None)
 
     def _end_after_saving(self, iteration: int) -> None:
         """Collective. If the save fails, the team goes on as it is."""
@@ -498,6 +526,16 @@ class Saving:
         self._mesh.check()
         self._mesh.share(None, None, (_GO, iteration, 0))
 
+    def _complete_or_clear(
+        self, iteration: int, order: Order, staged: list[list[Staged]] | str, meta: bytes
+    ) -> None:
+        try:
+            self._complete(iteration, order, staged, meta)
+        except (OSError, SaveDelayed, RegistryUnavailable, StateLost):
+            if self._mesh.rank == 0:
+                self._clear_away()
+            raise
+
     def _complete(
         self, iteration: int, order: Order, staged: list[list[Staged]] | str, meta: bytes
     ) -> None:
@@ -518,15 +556,18 @@ class Saving:
         tiles = [*carried, *(tile for part in parts for tile in part.tiles)]
         self._note_slow_disks([part.slow_disks for part in parts])
         arrays = [tiling.described(part.array) for part in self.parts(order | Order.DATA)]
-        self._keep(self._saver.commit(iteration, tiles, meta, arrays))
-        self._lasting = self._lasting_of(tiles)
-        self.saved.append(iteration)
+        self._note_commit(self._saver.commit(iteration, tiles, meta, arrays), iteration, tiles)
         self.seconds.append(awake() - self._began)
         self._delay, self._retry_after, self._is_stuck = "", None, False
         self._follows_a_failure &= Order.STATE not in order
         if written := sum(tile.size for tile in parts[0].tiles):
             self._schedule.duration = self.seconds[-1] * self._bytes_of(Order.STATE) / written
         self.patience = max(4 * self._schedule.duration, 5.0)
+
+    def _note_commit(self, manifest: Manifest, iteration: int, tiles: list[Tile]) -> None:
+        self._keep(manifest)
+        self._lasting = self._lasting_of(tiles)
+        self.saved.append(iteration)
 
     def _keep(self, manifest: Manifest) -> None:
         """Leader: this is the last save. From the first one on, a thread guards its copies."""

@@ -28,7 +28,7 @@ from nearhit.lamino.operators.planes import Planes
 from nearhit.recon.job.offloading import Offloading
 from nearhit.stages.chain import Chain
 from nearhit.state.arrays import Array, most_bytes
-from nearhit.state.packs import PAGE, most_parity_bytes
+from nearhit.state.packs import KEPT_FREE, PAGE, most_parity_bytes
 
 _PROCESSES = 150 << 20
 """The agent, the cache process, and a worker with its small buffers but no arrays."""
@@ -327,10 +327,19 @@ class MemoryNeeds:
         return max(solving, before)
 
     @property
-    def saves_disk(self) -> int:
-        """Its own and a partner's copy of the data term and of two generations."""
+    def one_copy_disk(self) -> int:
+        """One copy of the data term and of two generations."""
         tiles = self.saved + self.solver + self.is_warm * self.volume
-        return self.saves * 2 * (tiles + most_parity_bytes(tiles))
+        return self.saves * (tiles + most_parity_bytes(tiles) + KEPT_FREE)
+
+    @property
+    def saves_disk(self) -> int:
+        """Its own and a partner's copy. Where a node can be spared, also one of that node's part
+        of the last save, and the larger packs of the next."""
+        if self.nodes <= 2:
+            return 2 * self.one_copy_disk
+        more = self.saved + self.is_warm * self.volume + 2 * self.solver // (self.nodes - 1)
+        return 2 * self.one_copy_disk + self.saves * (more + most_parity_bytes(more))
 
     def scratch_disk(self, budget: Budget) -> int:
         if budget.arrays is None:

@@ -249,7 +249,7 @@ def budget_within(prepared: PreparedJob, needs: MemoryNeeds, limit: int, node: M
 
 
 def saves_disk(needs: MemoryNeeds, copies: int) -> int:
-    return needs.saves_disk * copies // LEAST_COPIES
+    return needs.saves_disk * copies // LEAST_COPIES if copies > 1 else needs.one_copy_disk
 
 
 def check_nodes(
@@ -304,7 +304,7 @@ def must_share_files(
     if len({node.host for node in team}) > 1:
         return False
     needs, folder = needs_of(prepared, team), team[0].data_dir
-    needed = len(team) * (saves_disk(needs, copies) + needs.scratch_disk(budget))
+    needed = len(team) * (copies * needs.one_copy_disk + needs.scratch_disk(budget))
     needed -= len(team) * is_saved * needs.saved
     try:
         free, device = shutil.disk_usage(folder).free, os.stat(folder).st_dev

@@ -66,6 +66,7 @@ from nearhit.recon.upgrade.formats import is_of_another_release
 from nearhit.recon.worker import device_errors, kept_parts
 from nearhit.recon.worker.examination import Examination
 from nearhit.recon.worker.finishing import Finishing
+from nearhit.recon.worker.output_room import make_room
 from nearhit.recon.worker.pace import Pace, leave_out_a_slow_link
 from nearhit.recon.worker.previews import Previews
 from nearhit.recon.worker.sharing import Sharing, first_growth
@@ -431,6 +432,7 @@ class Epoch(BaseEpoch):
 
     def _finish(self) -> None:
         self._progress.state = "writing"
+        make_room(self._spec, self._team.members, self._mesh, self._saving)
         finishing = Finishing(
             self._cluster, self._job, self._record, self._team, self._mesh, self._backend,
             self._findings, self._saving, self._files, self._post,

@@ -23,18 +23,28 @@ def holdings(data_dir: Path, job: str) -> Holdings:
     runs = runs_in(data_dir)
     stores = {run: PackStore(data_dir, run) for run in runs if job_of(run) == job}
     found = (re.match(rf"({job}\.[^.]+)\.(\d+)", name) for name in names_in(data_dir / PART_NOTES))
-    notes, folder = [*filter(None, found)], data_dir / VOLUMES / job
+    notes = [*filter(None, found)]
     receipts = {run: store.receipts() for run, store in stores.items()}
     return Holdings(
         receipts=receipts,
         manifests={run: _manifests(store) for run, store in stores.items()},
         hints={run: store.hints() for run, store in stores.items()},
         epoch=max((store.last_epoch() for store in stores.values()), default=0),
-        parts=[str(folder / name) for name in names_in(folder) if re.fullmatch(_PART, name)],
+        parts=_parts_in(data_dir / VOLUMES / job),
         part_runs=dict(sorted((note[1], int(note[2])) for note in notes)),
         other_jobs=sorted({*map(job_of, runs)} - {job}),
         part_notes=_contents(data_dir / PART_NOTES / note.string for note in notes),
     )
+
+
+def finished_parts(data_dir: Path) -> list[str]:
+    """The paths of those of every job."""
+    folder = data_dir / VOLUMES
+    return [part for job in names_in(folder) for part in _parts_in(folder / job)]
+
+
+def _parts_in(folder: Path) -> list[str]:
+    return [str(folder / name) for name in names_in(folder) if re.fullmatch(_PART, name)]
 
 
 def _contents(paths: Iterable[Path]) -> list[bytes]:

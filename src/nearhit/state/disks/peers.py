@@ -50,7 +50,7 @@ class Session:
         size: int,
         contents: Iterable[tuple[Block, memoryview]],
         advancing: Advancing = lambda *_: None,
-    ) -> None:
+    ) -> Done:
         """Returns once the pack has been verified and is on that disk."""
         self._request(protocol.Put(pack, size), STALL_SECONDS)
         self._reply()
@@ -63,6 +63,7 @@ class Session:
         self._connection.settimeout(sync_seconds(size))
         while isinstance(reply := self._reply(), Working):
             advancing(reply.rate, 0)
+        return reply
 
     def restore(self, restore: protocol.Restore, advancing: Advancing) -> None:
         self._request(restore, STALL_SECONDS + sync_seconds(sum(e.size for e in restore.extents)))

@@ -80,6 +80,16 @@ class Restore(_Message, frozen=True):
     extents: list[Extent]
     sources: list[Disk]
     hand_off: bool = False
+    links: bool = False
+    """Whether a hard link to a copy on the same device will do, as it takes no room."""
+
+
+class Shed(_Message, frozen=True):
+    """Delete this disk's copy of a pack, if all the `keepers` stay and find theirs intact."""
+
+    pack: PackName
+    extents: list[Extent]
+    keepers: list[Disk]
 
 
 class List(_Message, frozen=True):
@@ -87,15 +97,17 @@ class List(_Message, frozen=True):
 
     verify: dict[str, dict[PackName, list[Extent]]] | None = None
     """By disk id. With this, a disk lists only those that it has read through and found intact."""
+    if_staying: bool = False
+    """With this, a disk that is draining lists none."""
 
 
 class Collect(_Message, frozen=True):
-    """The generation of the request's epoch and this iteration has been committed."""
+    """No save from before the request's epoch and this iteration is needed, except the last."""
 
     iteration: int
     unneeded: dict[str, list[str]]
-    """By disk id, the packs that it has listed and that are no part of this save."""
-    receipt: SealedReceipt
+    """By disk id, the packs that it has listed and that are no part of the last save."""
+    receipt: SealedReceipt | None
     spared_epochs: int
 
 
@@ -124,7 +136,7 @@ def for_disks(operation: Broadcast, disks: Sequence[Disk]) -> Broadcast:
     if isinstance(operation, Collect):
         return replace(operation, unneeded=theirs(operation.unneeded))
     if isinstance(operation, List) and operation.verify:
-        return List(theirs(operation.verify))
+        return replace(operation, verify=theirs(operation.verify))
     return operation
 
 
@@ -143,7 +155,7 @@ class Recall(_Message, frozen=True):
     """Answered by `Done` with what the disk holds of all runs of the request's job."""
 
 
-Operation = Put | Link | Read | Restore | Relay | Measure | Recall
+Operation = Put | Link | Read | Restore | Shed | Relay | Measure | Recall
 
 
 class Holdings(msgspec.Struct, frozen=True):
@@ -197,6 +209,7 @@ class Done(_Message, frozen=True):
     packs: dict[str, list[str]] = {}  # by disk id
     space: Space | None = None
     holdings: Holdings | None = None
+    is_draining: bool = False
 
 
 class Refused(_Message, frozen=True):

@@ -4,9 +4,12 @@ import logging
 import shutil
 import threading
 import time
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
+from contextlib import suppress
 from pathlib import Path
 
+from nearhit.cluster.agent.departure import Departure
+from nearhit.cluster.disk.files import sync_folder
 from nearhit.cluster.handle import Cluster
 from nearhit.cluster.launch import local_disks
 from nearhit.errors import NearhitError
@@ -20,6 +23,7 @@ from nearhit.state.disks.store import PackStore, handoff_store, runs_in, shared_
 from nearhit.state.errors import Fenced
 from nearhit.state.ledger import Ledger, job_of, may_delete
 from nearhit.state.packs import BLOCK_SIZE, PAGE, Block, aligned_buffer
+from nearhit.state.records import LEAST_COPIES
 from nearhit.wire.connection import Connection
 from nearhit.wire.frames import WireError
 
@@ -37,10 +41,15 @@ class StateService:
     discarded. That covers whatever ended while this node was down.
     """
 
-    def __init__(self, cluster: Cluster, data_dir: Path, disk: str) -> None:
+    def __init__(
+        self, cluster: Cluster, data_dir: Path, disk: str, departure: Departure | None = None
+    ) -> None:
         self._cluster = cluster
         self._data_dir = Path(data_dir)
         self._disk = disk
+        self.departure = departure or Departure()
+        self._shedding: list[str] = []
+        """Packs that may be about to go, so that no listing has them."""
         self._closed = threading.Event()
         threading.Thread(target=self._keep_sweeping, name="sweep", daemon=True).start()
 
@@ -108,20 +117,32 @@ class StateService:
                 store.link(pack, PackStore(Path(data_dir), request.run), peers.epoch_to_write)
             case protocol.Restore() as restore:
                 self._restore(connection, restore, store, peers)
-        protocol.send(connection, Done())
+            case protocol.Shed() as shed:
+                self._shed(shed, store, peers, _telling(connection))
+        self.departure.check_present()
+        protocol.send(connection, Done(is_draining=self.departure.is_draining))
+
+    def _shed(
+        self, shed: protocol.Shed, store: PackStore, peers: Peers, working: Callable[[], None]
+    ) -> None:
+        """The copy is hidden before the keepers are asked. So a keeper that then drains, or sheds
+        its own, doesn't count on this one, however late the order has come."""
+        pack, keepers = shed.pack, [disk for disk in shed.keepers if disk.id != self._disk]
+        verify = {disk.id: {pack: shed.extents} for disk in keepers}
+        self._shedding.append(pack)
+        try:
+            held = peers.broadcast(protocol.List(verify, if_staying=True), keepers, working)
+            if sum(pack in packs for packs in held.values()) >= max(len(keepers), LEAST_COPIES):
+                store.delete([pack])
+        finally:
+            self._shedding.remove(pack)
 
     def _relay(
         self, connection: Connection, relay: protocol.Relay, store: PackStore, peers: Peers
     ) -> dict[str, list[str]]:
-        told = time.monotonic()
+        working, hidden = _telling(connection), self._shedding.copy()
 
-        def working() -> None:
-            nonlocal told
-            if time.monotonic() - told > _WORKING_SECONDS:
-                told = time.monotonic()
-                protocol.send(connection, Working())
-
-        def here() -> dict[str, list[str]]:
+        def here() -> list[str]:
             if peers.epoch is not None:
                 store.fence(peers.epoch)
             match relay.operation:
@@ -135,18 +156,25 @@ class StateService:
                     self._discard(peers.run)
                 case protocol.Sweep() if store.folder.exists():
                     self.sweep(peers.run)
-                case protocol.List(by_disk) if by_disk is not None:
+                case protocol.List(if_staying=True) if self.departure.is_draining:
+                    return []
+                case protocol.List(by_disk, if_staying) if by_disk is not None:
                     verify = by_disk.get(self._disk, {})
                     asked = [pack for pack in store.packs() if pack in verify]
-                    return {
-                        self._disk: [p for p in asked if is_intact(store, p, verify[p], working)]
-                    }
-            return {self._disk: store.packs()}
+                    if asked and if_staying:
+                        sync_folder(store.folder)
+                    return [p for p in asked if is_intact(store, p, verify[p], working)]
+            return store.packs()
+
+        def own() -> dict[str, list[str]]:
+            packs = [pack for pack in here() if pack not in hidden]
+            self.departure.check_present()
+            return {self._disk: packs}
 
         def onward() -> dict[str, list[str]]:
             return peers.broadcast(relay.operation, relay.onward, working)
 
-        mine, theirs = parallel_map(lambda part: part(), [here, onward], 2)
+        mine, theirs = parallel_map(lambda part: part(), [own, onward], 2)
         return mine | theirs
 
     def _restore(
@@ -158,6 +186,8 @@ class StateService:
             if folder is None:
                 raise OSError("its cluster has no shared folder")
             target = handoff_store(folder, peers.run)
+        elif restore.links and self._link(restore.pack, store, peers):
+            return
 
         def sources() -> Iterator[Source]:
             yield store
@@ -169,6 +199,30 @@ class StateService:
 
         with Gatherer(peers, restore.pack, sources(), trickle=not restore.hand_off) as gatherer:
             gatherer.copy_to(target, restore.extents, advancing, unless_intact=restore.hand_off)
+
+    def _link(self, pack: str, store: PackStore, peers: Peers) -> bool:
+        """To any node's copy on this device, though that node be down. False if it has one."""
+        folders = (Path(node.data_dir) for node in self._cluster.members(SWEEP_SECONDS))
+        nodes = [PackStore(folder, peers.run) for folder in folders]
+        for holder in [*nodes, *shared_stores(self._cluster.folder, peers.run)]:
+            with suppress(OSError):
+                if (holder.folder / pack).exists():
+                    store.link(pack, holder, peers.epoch_to_write)
+                    return True
+        return False
+
+
+def _telling(connection: Connection) -> Callable[[], None]:
+    """A function that tells the caller, now and then, that its request is advancing."""
+    told = time.monotonic()
+
+    def working() -> None:
+        nonlocal told
+        if time.monotonic() - told > _WORKING_SECONDS:
+            told = time.monotonic()
+            protocol.send(connection, Working())
+
+    return working
 
 
 def _take(

@@ -209,14 +209,14 @@ class PackStore:
         epoch: int,
         iteration: int,
         is_needed: Callable[[str], bool],
-        receipt: SealedReceipt,
+        receipt: SealedReceipt | None,
         spared_epochs: int = 0,
     ) -> None:
         """Delete what is older than that epoch and iteration, unless the last save may need it.
 
         No whole pack goes until this disk holds that save's `receipt`, so the newest receipt always
-        names a save that exists. Any later save is built from this one and from newer packs, so the
-        order and the lateness of these calls don't matter.
+        names a save that exists. A job without a save has none. Any later save is built from the
+        last one and from new packs, so the order and the lateness of these calls don't matter.
         The packs of epochs up to `spared_epochs` stay too. So do those of a further save, which the
         job may not know of if its registry was restored while this disk was away.
         """
@@ -226,14 +226,15 @@ class PackStore:
             return (int(match[1]), int(match[2])) < (epoch, iteration) and not is_needed(pack)
 
         partial = self._matching(_PARTIAL_NAME)
-        self._delete([m[0] for m in partial if superseded(m) or int(m[3]) < epoch])
-        if self.keep_receipt(receipt):
-            further = (m for m in self._matching(_RECEIPT_NAME) if int(m[2]) > receipt.iteration)
+        self.delete([m[0] for m in partial if superseded(m) or int(m[3]) < epoch])
+        if not receipt or self.keep_receipt(receipt):
+            last = receipt.iteration if receipt else -1
+            further = (m for m in self._matching(_RECEIPT_NAME) if int(m[2]) > last)
             spared_epochs = max([spared_epochs, *(int(match[1]) for match in further)])
             packs = self._matching(PACK_NAME)
-            self._delete([m[0] for m in packs if superseded(m) and int(m[1]) > spared_epochs])
+            self.delete([m[0] for m in packs if superseded(m) and int(m[1]) > spared_epochs])
 
-    def _delete(self, names: list[str]) -> None:
+    def delete(self, names: list[str]) -> None:
         for name in names:
             reached("collect.deleting", folder=str(self.folder), pack=name)
             (self.folder / name).unlink(missing_ok=True)

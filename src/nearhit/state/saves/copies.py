@@ -15,7 +15,7 @@ from nearhit.errors import NearhitError
 from nearhit.parallel import parallel_map
 from nearhit.state.disks import protocol
 from nearhit.state.disks.gather import Gatherer, Source
-from nearhit.state.disks.peers import FAN_OUT, Peers, cause
+from nearhit.state.disks.peers import FAN_OUT, STALL_SECONDS, Peers, cause
 from nearhit.state.disks.protocol import Disk
 from nearhit.state.disks.store import PackStore, handoff_store, node_stores, shared_stores
 from nearhit.state.errors import FewerCopies, SaveDelayed, StateLost
@@ -47,6 +47,7 @@ class Copies:
     """The copies on the disks of one `placement`, which are listed once, when first needed.
 
     New copies go round the disks that are known to be `slow`, and those that prove so.
+    With `links` they share the file of another copy, if that is on the same device.
     """
 
     def __init__(
@@ -56,7 +57,9 @@ class Copies:
         folder: Path | None,
         local: PackStore | None = None,
         slow: Collection[str] = (),
+        links: bool = False,
     ) -> None:
+        self._links = links
         self._slow, self._rates = set(slow), DiskRates()
         self._peers = peers
         self._placement = placement
@@ -162,6 +165,35 @@ class Copies:
                 if disk in self.holders(contents.pack)
             )
         ]
+
+    def surplus(self, contents: PackContents) -> list[Disk]:
+        """The holders that the pack can do without. Its first holders were spread most evenly."""
+        placement, first = self._placement, contents.tiles[0].holders
+        keepers = holders = self.holders(contents.pack)
+        suffice = placement.apart if placement.apart(holders) else placement.enough
+        for disk in sorted(holders, key=lambda disk: (not disk.draining, disk.node in first)):
+            if suffice(others := [each for each in keepers if each != disk]):
+                keepers = others
+        return [disk for disk in holders if disk not in keepers]
+
+    def shed(self, packs: list[PackContents]) -> None:
+        """Have the `surplus` copies deleted. Each holder first makes sure of the others."""
+
+        def shed(contents: PackContents) -> None:
+            surplus = self.surplus(contents)
+            keepers = [disk for disk in self.holders(contents.pack) if disk not in surplus]
+            for disk in surplus:
+                with suppress(OSError):
+                    order = protocol.Shed(contents.pack, contents.extents(), keepers)
+                    self._peers.call(disk, order, STALL_SECONDS)
+
+        self._listing()
+        parallel_map(shed, packs, FAN_OUT)
+
+    def with_enough_intact(self, packs: list[PackContents]) -> set[str]:
+        """The names of those that have all their copies, each of which is read through."""
+        good = self._verify(packs)[1]
+        return {c.pack for c in packs if self._placement.enough(good.get(c.pack, ()))}
 
     def hand_off(self, packs: list[PackContents]) -> None:
         """See to it that the cluster's folder holds the packs.
@@ -277,6 +309,8 @@ class Copies:
             d for d in dict.fromkeys((good or []) + self.holders(contents.pack)) if d != disk
         ]
         sources.sort(key=lambda source: source.node in self._slow)
-        restore = protocol.Restore(contents.pack, contents.extents(), sources, hand_off)
+        restore = protocol.Restore(
+            contents.pack, contents.extents(), sources, hand_off, self._links
+        )
         with self._peers.session(disk) as session:
             session.restore(restore, advancing)

@@ -1,11 +1,12 @@
 """The saves that nodes have left in the cluster's folder, where no agent is up to delete them."""
 
 import threading
-from collections.abc import Callable, Collection
-from contextlib import suppress
+from collections.abc import Callable, Collection, Set
+from contextlib import ExitStack, suppress
 
-from nearhit.cluster.cluster_folder import marked_standing
+from nearhit.cluster import data_folder
 from nearhit.cluster.handle import Cluster
+from nearhit.errors import NearhitError
 from nearhit.state.disks.store import PackStore, node_stores
 
 _WAIT_SECONDS = 1.0
@@ -23,7 +24,7 @@ class DepartedNodes:
 
         def each() -> None:
             for store in self._stores(present):
-                with suppress(OSError):
+                with suppress(OSError, NearhitError):
                     collect(store)
 
         if self._cluster.folder and not (self._collecting and self._collecting.is_alive()):
@@ -31,19 +32,28 @@ class DepartedNodes:
             self._collecting.start()
             self._collecting.join(_WAIT_SECONDS)
 
-    def hold_for_good(self, packs: Collection[str]) -> bool:
-        """Whether nodes of a private cluster's earlier launch, which won't return, hold any."""
-        cluster = self._cluster
-        if not cluster.folder or marked_standing(cluster.folder):
-            return False
-        view = cluster.roster.view
-        launched = [node.name for node in view.in_order if node.life not in view.stopped]
+    def packs(self, present: Collection[str]) -> set[str]:
         with suppress(OSError):
-            return any(pack in packs for store in self._stores(launched) for pack in store.packs())
-        return False
+            return {pack for store in self._stores(present) for pack in store.packs()}
+        return set()
+
+    def shed(self, present: Collection[str], packs: Set[str]) -> None:
+        """Delete their copies of these. The lock keeps a node from returning and offering them."""
+
+        def delete(store: PackStore) -> None:
+            names = [*packs & {*store.packs()}]
+            with ExitStack() as files:  # which are slow to free, so that follows the lock's end
+                for name in names:
+                    files.enter_context(open(store.folder / name, "rb"))
+                with data_folder.lock(store.data_dir / "lock", "the node has returned"):
+                    store.delete(names)
+
+        if self._collecting:
+            self._collecting.join(_WAIT_SECONDS)
+        self.collect(present, delete)
 
     def _stores(self, present: Collection[str]) -> list[PackStore]:
-        assert self._cluster.folder
         with suppress(OSError):
-            return node_stores(self._cluster.folder, self._run, but=present)
+            if folder := self._cluster.folder:
+                return node_stores(folder, self._run, but=present)
         return []

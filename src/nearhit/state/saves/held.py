@@ -34,6 +34,14 @@ class HeldRun:
         if rivals:
             self.epoch = max(self.epoch, self.store.last_epoch())
 
+    def packs_of_later_commits(self) -> set[str]:
+        """Those here that are new enough for the present epoch's next commit to count them."""
+        if not (record := self.record) or self.has_ended:
+            return set()
+        least = record.saved.iteration if record.saved else 0
+        names = filter(None, (re.fullmatch(PACK_NAME, pack) for pack in self.store.packs()))
+        return {name[0] for name in names if int(name[1]) >= record.epoch and int(name[2]) >= least}
+
     def copies_wanted(self, saved: Saved) -> int:
         if self.record and saved == self.record.saved:  # as its leader would
             return copies_to_keep(None, self.record)

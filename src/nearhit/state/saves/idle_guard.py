@@ -116,7 +116,7 @@ class IdleGuard:
     ) -> None:
         cluster, placement = self._cluster, Placement(disks, held.copies_wanted(saved))
         peers = Peers(cluster.secret, run, held.epoch)  # a new epoch fences this work
-        copies = Copies(peers, placement, cluster.folder, held.store)
+        copies = Copies(peers, placement, cluster.folder, held.store, links=bool(saved.is_linked))
         packs = self._own_share(held, saved, copies, drains)
         packs = [contents for contents in packs if not copies.missing([contents])]
         if packs := copies.damaged(packs) if self._scrubs and packs else packs:

@@ -1,29 +1,49 @@
-"""Whether a draining node may go. The guards move its packs, and this sends their receipts."""
+"""Whether a draining node may go. The guards move its packs, and this sends their receipts.
 
+A disk is also bound by the packs of a save that has yet to be committed, since the commit counts
+them. See journal/decisions/saving/what-binds-a-disk.md.
+"""
+
+from collections.abc import Callable
 from pathlib import Path
 
 from msgspec.structs import replace
 
+from nearhit.cluster.agent.departure import Departure
 from nearhit.cluster.handle import Cluster, Member
 from nearhit.state.disks.peers import Peers
 from nearhit.state.disks.store import PackStore, runs_in
-from nearhit.state.ledger import job_of
+from nearhit.state.ledger import Ledger, job_of
+from nearhit.state.records import Saved
 from nearhit.state.saves.copies import Copies
 from nearhit.state.saves.held import HeldRun
 from nearhit.state.saves.placement import Placement, live_disks
 
+_REGISTRY_SECONDS = 1.0
+"""Other nodes wait for the disk meanwhile."""
 
-def jobs_that_need(cluster: Cluster, member: Member) -> list[str]:
-    """The jobs with a save that has copies on this node which other nodes can take, and have not.
 
+def jobs_that_need(
+    cluster: Cluster,
+    member: Member,
+    departure: Departure | None = None,
+    is_saving: Callable[[str], bool] = lambda _: True,
+) -> list[str]:
+    """The jobs that rely on this node for copies which other nodes can take. If none, it has left.
+
+    A job that no longer `is_saving` has to do without this node's uncommitted packs.
     Call it on that node. Raises `RegistryUnavailable`, or `OSError` if a disk doesn't answer.
     """
     others = [node for node in cluster.members() if node.name != member.name]
     disks = live_disks([*others, replace(member, up=True, draining=True)])
+    data_dir = Path(member.data_dir)
+    judged = _packs_in(data_dir)
+    forsaken: dict[str, Saved | None] = {}
+    """The last save of each run whose next one this node walks out on."""
 
     def is_needed(run: str) -> bool:
-        before = PackStore(Path(member.data_dir), run).packs()
-        held, peers = HeldRun(cluster, Path(member.data_dir), run), Peers(cluster.secret, run, None)
+        held, peers = HeldRun(cluster, data_dir, run), Peers(cluster.secret, run, None)
+        uncommitted = held.packs_of_later_commits()
         for saved in held.saves:
             placement = Placement(disks, held.copies_wanted(saved))
             copies = Copies(peers, placement, cluster.folder, held.store)
@@ -33,6 +53,24 @@ def jobs_that_need(cluster: Cluster, member: Member) -> list[str]:
             heirs = {disk for pack in here for disk in copies.holders(pack) if not disk.draining}
             if not held.pass_on_receipt(saved, [*heirs]):
                 return True
-        return held.store.packs() != before  # then a later save may rely on this disk
+            uncommitted -= here
+        if uncommitted and held.record:
+            forsaken[run] = held.record.saved
+        return run in forsaken and is_saving(job_of(run))
 
-    return [job_of(run) for run in runs_in(Path(member.data_dir)) if is_needed(run)]
+    def is_as_judged() -> bool:
+        return _packs_in(data_dir) == judged and all(
+            Ledger(cluster.registry, job_of(run), _REGISTRY_SECONDS).give_up().saved == saved
+            for run, saved in forsaken.items()
+        )
+
+    needing = [run for run in judged if is_needed(run)]
+    if not needing and not (departure or Departure()).leave_if(is_as_judged):
+        needing = [*judged] or runs_in(data_dir)
+        if not needing:  # a run has come and gone
+            return jobs_that_need(cluster, member, departure, is_saving)
+    return [*map(job_of, needing)]
+
+
+def _packs_in(data_dir: Path) -> dict[str, list[str]]:
+    return {run: PackStore(data_dir, run).packs() for run in runs_in(data_dir)}

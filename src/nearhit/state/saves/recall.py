@@ -120,7 +120,7 @@ class Recall:
             return self._ledger.adopt(record.run, receipt, self._last_epoch, record)
         self._send_receipt(record, last)  # which syncs the folders, with the new packs' names
         with suppress(Fenced, SaveDelayed):  # another worker was quicker
-            return self._ledger.commit(record.run, receipt.saved)
+            return self._ledger.commit(record.run, receipt.saved, record.version)
         return record
 
     @property
@@ -183,7 +183,7 @@ class Recall:
         assert saved
         peers = Peers(self._cluster.secret, lost.run, max(saved.epoch, self._last_epoch))
         placement = Placement(map(disk_of, self._members), saved.copies)
-        copies = Copies(peers, placement, self._cluster.folder)
+        copies = Copies(peers, placement, self._cluster.folder, links=bool(saved.is_linked))
         with suppress(OSError, NearhitError):
             copies.ensure(by_pack([*copies.manifest(saved).tiles, saved.manifest]), verify=False)
 

@@ -6,12 +6,13 @@
 
 A node with many tiles stages them in several packs. A commit may carry
 tiles over from the previous one. What it doesn't list, and is older than it, is deleted.
+After a save that fails, the leader calls `clear_away`.
 """
 
 import random
 import threading
 from collections import Counter
-from collections.abc import Collection, Iterator, Mapping, Sequence
+from collections.abc import Callable, Collection, Iterator, Mapping, Sequence
 from concurrent.futures import Executor
 from contextlib import contextmanager, suppress
 from functools import partial
@@ -29,9 +30,9 @@ from nearhit.parallel import parallel_map
 from nearhit.state.disks import protocol
 from nearhit.state.disks.peers import FAN_OUT, STALL_SECONDS, Peers, cause
 from nearhit.state.disks.protocol import Disk
-from nearhit.state.disks.store import PackStore, handoff_store, is_pack_of
-from nearhit.state.errors import Fenced, FewerCopies, SaveDelayed, StateLost
-from nearhit.state.ledger import Ledger
+from nearhit.state.disks.store import PackStore, SealedReceipt, handoff_store, is_pack_of
+from nearhit.state.errors import Fenced, FewerCopies, RecordChanged, SaveDelayed, StateLost
+from nearhit.state.ledger import Ledger, job_of
 from nearhit.state.offload.pager import Pager
 from nearhit.state.packs import BLOCK_SIZE
 from nearhit.state.records import (
@@ -61,11 +62,14 @@ from nearhit.state.steps import Step, reached
 LEAST_SPREAD_PACK = 32 << 20
 MOST_PACKS = 4
 """Of one node in one save. Each has its own connections, since one doesn't fill a link."""
+_MOST_PIECES, _LEAST_PIECE_BYTES = 16, 256 << 10
+"""After a save has found no place, the next ones come in small packs, for the room that is left."""
 _READERS = 10
 """Two for each holder of a node's rows, since it is links and disks that they wait for."""
 _READERS_A_CORE = 2
 _PROMPT_SECONDS = 0.25
 _LOOK_SECONDS = 5.0
+_SETTLING_SECONDS = 1.0
 
 
 @waits.on(waits.PEER)
@@ -89,7 +93,7 @@ class Saver:
         copies: int | None = None,
         has_own_disk: bool = True,
     ) -> None:
-        self._has_own_disk = has_own_disk
+        self._has_own_disk, self._home = has_own_disk, me if has_own_disk else None
         self._cluster = cluster
         self._ledger = Ledger(cluster.registry, job)
         record = self._ledger.read()
@@ -100,7 +104,14 @@ class Saver:
         self.record = record
         """The job's, as the epoch began."""
         self._saved, self._saves = record.saved, record.saves
-        self._findings: dict[str, bytes] = {}
+        self._findings: dict[str, bytes] | None = None
+        self._committed: Manifest | None = None
+        """That of this epoch's last commit."""
+        self._in_doubt: tuple[Saved, Manifest] | None = None
+        """A save whose commit failed, but may yet take effect."""
+        self.on_late_commit: Callable[[Manifest], None] = lambda _: None
+        """Is told if it has."""
+        self._pieces = 1
         self.large_findings: dict[str, bytes] = {}
         """For each manifest."""
         self._me = disk_of(me)
@@ -123,8 +134,9 @@ class Saver:
         self._committing = threading.Lock()  # keeps collection away from a running repair
         self._repair_failed = False
         self.has_surplus = False
-        """Whether saving anew what the last commit carried over would free copies of it."""
+        """Whether saving everything anew would free copies, and the disks have the room for it."""
         self._counted_on: list[Disk] = []
+        """Those of the last commit. That is tried once for the same disks."""
         self._lack = ""
         """Why the last save was committed with fewer copies than it should have."""
         self._looking: threading.Thread | None = None
@@ -191,7 +203,8 @@ class Saver:
         size = sum(as_array(tile).nbytes for tile in tiles.values())
         on_this_link = sum(node.host == self._me.host for node in self.team)
         most = max(MOST_PACKS // max(on_this_link, 1), 2) if self._placement.spans_hosts else 1
-        count = max(min(most, size // LEAST_SPREAD_PACK, len(tiles)), 1)
+        pieces = min(self._pieces, size // _LEAST_PIECE_BYTES)
+        count = min(max(min(most, size // LEAST_SPREAD_PACK), pieces, 1), max(len(tiles), 1))
         packs: list[Staged] = []
         self._rates.begin_save()
         try:
@@ -207,7 +220,7 @@ class Saver:
         """Secure the packs side by side. They are released whatever happens."""
         try:
             secured = parallel_map(
-                lambda n: self.secure(packs[n], n), range(len(packs)), len(packs)
+                lambda n: self.secure(packs[n], n), range(len(packs)), MOST_PACKS
             )
         finally:
             for staged in packs:
@@ -269,34 +282,83 @@ class Saver:
                 self._copies().ensure(damaged, verify=True)
         with self._committing:
             self._reached("commit.started", iteration)
-            stored = self._store_manifest(manifest)
-            linked = self.shares_files and self._any_is_linked({t.pack for t in (*tiles, stored)})
-            saved = Saved(iteration, self._epoch, stored, self.copies, linked)
-            self._reached("commit.manifest_stored", iteration)
-            packs = by_pack([*tiles, saved.manifest])
-            listed, lack = self._copies(refresh=True), ""
             try:
-                with self._waiting("second copies"):
-                    listed.ensure(packs, verify=False)
-            except FewerCopies as error:
-                lack = str(error)
-            self._reached("commit.copies_checked", iteration)
-            self._peers.check_open()
-            try:
-                with self._waiting("the registry"):
-                    self._findings |= self._ledger.findings(
-                        self._run, only_alias=bool(self._findings)
-                    )
-                    self._saves = self._ledger.commit(self._run, saved).saves
+                self._settle()
+                stored = self._store_manifest(manifest)
+                self._reached("commit.manifest_stored", iteration)
+                packs = by_pack([*tiles, stored])
+                while not (listed := self._swap(manifest, stored, packs)):
+                    self._peers.silent.clear()
             except RegistryUnavailable as error:
                 raise SaveDelayed(f"the registry doesn't answer: {error}") from None
-            self._saved, self._lack = saved, lack
             self._reached("commit.swapped", iteration)
             with self._waiting("the nodes' disks to delete older saves"):
-                self._collect(iteration, packs, self._findings, listed)
+                self._collect(iteration, packs, listed)
             self._reached("commit.collected", iteration)
-        self.has_surplus = self._finds_surplus(manifest, by_pack(carried), listed)
+            before, self._counted_on = self._counted_on, self._placement.disks
+            may_renew = self._lose_surplus(manifest, listed, by_pack(carried))
+            self.has_surplus = may_renew and before != self._counted_on
         return manifest
+
+    def _swap(self, manifest: Manifest, stored: Tile, packs: list[PackContents]) -> Copies | None:
+        """Count the copies, and then make it the last save. None if they must be counted again."""
+        saved = Saved(manifest.iteration, self._epoch, stored, self.copies, False)
+        self._in_doubt = saved, manifest  # since an election may finish a commit
+        with self._waiting("the registry"):
+            self._learn_findings()
+            version = (self._ledger.read() or self.record).version
+        listed, lack = self._copies(refresh=True, links=self.shares_files), ""
+        try:
+            with self._waiting("second copies"):
+                listed.ensure(packs, verify=False)
+        except FewerCopies as error:
+            lack = str(error)
+        if self.shares_files and self._any_is_linked({contents.pack for contents in packs}):
+            self._in_doubt = (saved := replace(saved, is_linked=True)), manifest
+        self._reached("commit.copies_checked", manifest.iteration)
+        self._peers.check_open()
+        try:
+            with self._waiting("the registry"):
+                self._saves = self._ledger.commit(self._run, saved, version).saves
+        except RecordChanged:
+            return None
+        self._saved, self._committed, self._lack, self._in_doubt = saved, manifest, lack, None
+        return listed
+
+    @property
+    def is_in_doubt(self) -> bool:
+        """Whether a failed save still takes up room, for lack of the registry's word on it."""
+        return self._in_doubt is not None
+
+    def _settle(self) -> None:
+        """Have the registry rule out the commit that is in doubt, or say that it took effect."""
+        if self._in_doubt:
+            saved, manifest = self._in_doubt
+            ledger = Ledger(self._cluster.registry, job_of(self._run), _SETTLING_SECONDS)
+            with self._waiting("the registry"):
+                record = ledger.give_up(saved.manifest.pack)
+            if (record.run, record.epoch) != (self._run, self._epoch):
+                raise Fenced(f"Job {job_of(self._run)} is no longer in epoch {self._epoch}")
+            self._in_doubt = None
+            if record.saved and record.saved.manifest.pack == saved.manifest.pack:
+                self._saved, self._committed, self._saves = record.saved, manifest, record.saves
+                self.on_late_commit(manifest)
+
+    def clear_away(self, before: int, last: Manifest | None) -> None:
+        """Leader, while no save is under way: delete all that the `last` save can do without.
+
+        That is what earlier epochs have left, this one's saves `before` that iteration, and
+        surplus copies.
+        """
+        failures = suppress(RegistryUnavailable, OSError, SaveDelayed, StateLost)
+        with self._committing, self._waiting("the nodes' disks to delete failed saves"), failures:
+            self._peers.check_open()
+            with suppress(RegistryUnavailable):
+                self._settle()
+            packs, doubted = self._packs_of(last) if self._saved else [], self._in_doubt
+            spared = by_pack([*doubted[1].tiles, doubted[0].manifest]) if doubted else []
+            self._collect(before, packs + spared, listed := self._copies(refresh=not doubted))
+            self._shed(packs, listed)
 
     def read_manifest(self, record: JobRecord) -> bytes:
         """As it is stored, for one node to pass to the others' `open_saved`."""
@@ -339,22 +401,23 @@ class Saver:
             packs = self._packs_of(manifest)
             with suppress(SaveDelayed, StateLost):  # first what is missing, which is more urgent
                 self._copies(refresh=True).ensure(packs, verify=False)
-            with suppress(RegistryUnavailable):
-                self._collect(0, packs, self._ledger.findings(self._run))
+            self._collect(0, packs)
             listed, slow = self._copies(), set(self.slow_disks)
             waiting = [c for c in packs if slow & {disk.node for disk in listed.holders(c.pack)}]
             for some, reads in ([c for c in packs if c not in waiting], verify), (waiting, False):
                 with suppress(FewerCopies):  # the guard says so, and keeps trying
                     listed.ensure(some, verify=reads)
             self._repair_failed = False
+            self.has_surplus = self._lose_surplus(manifest, self._copies(), packs)
             self._reached("repair.finished", manifest.iteration)
 
     def restore(self, manifest: Manifest) -> None:
         """Like `repair`, but it takes the disks' word for what they hold, and so is quick."""
         with self._committing, self._waiting("second copies of the last save"):
             packs = self._packs_of(manifest)
-            self._copies(refresh=True).ensure(packs, verify=self._repair_failed)
+            (listed := self._copies(refresh=True)).ensure(packs, verify=self._repair_failed)
             self._repair_failed, self._lack = False, ""
+            self._lose_surplus(manifest, listed, packs)
 
     def scrub(self, manifest: Manifest) -> None:
         """Read every copy of the last save, and mend any damage. Commits wait only for that."""
@@ -368,15 +431,13 @@ class Saver:
     def disks_up(self) -> set[tuple[str, str, bool]]:
         return disk_states(self._cluster.members())
 
-    def should_save_anew(self, tiles: list[Tile]) -> bool:
-        """Whether tiles of the save that was loaded are better not carried over.
+    @property
+    def should_save_anew(self) -> bool:
+        """Whether no tile of the save that was loaded may be carried over.
 
-        Links to one file never become two copies. And only a new save frees the folders of nodes
-        that have departed, since no copy of the last one is deleted.
+        Links to one file never become two copies.
         """
-        if not self.shares_files and is_linked(self._saved, self._store):
-            return True
-        return self._departed.hold_for_good({tile.pack for tile in tiles})
+        return not self.shares_files and is_linked(self._saved, self._store)
 
     def avoid(self, lives: Collection[str]) -> None:
         """From now on these nodes take others' second copies only if no other disk can."""
@@ -385,10 +446,21 @@ class Saver:
             self._refresh_placement()
 
     def follow_the_nodes(self) -> None:
-        """For a process that outlives its node. No agent would serve or delete packs there."""
-        self._refresh_placement()
-        if (disks := self._placement.disks) and self._me not in disks:
-            self._has_own_disk, self._me = False, random.choice(disks)
+        """For a process that outlives its node, or that folder of it. No agent would serve or
+        delete packs there. And a draining node can't leave while it gets each save."""
+        members = self._refresh_placement()
+        staying = [disk for disk in self._placement.disks if not disk.draining]
+        if members and (disks := staying if len(staying) > 1 else self._placement.disks):
+            homes = map(disk_of, filter(self._is_home, members))
+            home = next((disk for disk in homes if disk in disks), None)
+            self._has_own_disk = False
+            self._me = home or (self._me if self._me in disks else random.choice(disks))
+            self._has_own_disk = bool(home)
+
+    def _is_home(self, node: Member) -> bool:
+        """Whether that node serves the folder that this process writes."""
+        home = self._home
+        return home is not None and (node.host, node.data_dir) == (home.host, home.data_dir)
 
     def keep_copies(self, copies: int) -> None:
         """From now on. It doesn't wait for the registry, so the solver may call it."""
@@ -417,6 +489,7 @@ class Saver:
         self._peers.check_open()
         if not self._placement.counts(holders):
             self._rates.forget()  # a slow disk is better than none
+            self._pieces = _MOST_PIECES if len(self._placement.disks) > self.copies else 1
             raise SaveDelayed(self._placement.shortfall(problems))
         staged.holders = tuple(disk.node for disk in holders)
         staged.release()
@@ -453,7 +526,9 @@ class Saver:
                     elif not (self._me in holders and self._link(staged, disk)):
                         with self._peers.session(disk) as session:
                             contents = staged.contents(self._peers.check_open)
-                            session.put(staged.pack, staged.size, contents, advancing)
+                            done = session.put(staged.pack, staged.size, contents, advancing)
+                        if done.is_draining and not disk.draining:
+                            self._refresh_placement()
             except OSError as error:
                 self._peers.check_open()  # or it is no fault of that disk
                 problems[disk.node] = cause(error)
@@ -491,71 +566,100 @@ class Saver:
         staged.fill(Snapshots(len(encoded)), None)
         return self.secure(staged)[0]
 
-    def _collect(
-        self,
-        iteration: int,
-        packs: list[PackContents],
-        findings: dict[str, bytes],
-        listed: Copies | None = None,
-    ) -> None:
-        """Send the last save's receipt, and have all that is older deleted, except its `packs`.
+    def _learn_findings(self) -> dict[str, bytes]:
+        known = self._findings or {}
+        self._findings = known | self._ledger.findings(self._run, only_alias=bool(known))
+        return self._findings
 
-        The save stands whatever happens here. What is left goes after the next one.
+    def _receipt(self) -> SealedReceipt | None:
+        if not self._saved:
+            return None
+        findings = self._learn_findings() if self._findings is None else self._findings
+        return sealed(self._cluster, self._run, Receipt(self._saved, self._saves, findings))
+
+    def _collect(
+        self, before: int, packs: list[PackContents], listed: Copies | None = None
+    ) -> None:
+        """Send the last save's receipt, and have all but its `packs` deleted that is from an
+        earlier epoch or from `before` that iteration.
+
+        The save stands whatever happens here. What is left goes the next time.
         """
-        assert self._saved
-        receipt = sealed(self._cluster, self._run, Receipt(self._saved, self._saves, findings))
         keep, spared = frozenset(contents.pack for contents in packs), self.record.set_aside_epochs
+        saved = self._saved
+        settled = saved.iteration if saved and saved.epoch == self._epoch else 0
 
         def collect(store: PackStore) -> None:
-            store.collect(self._epoch, iteration, lambda pack: pack in keep, receipt, spared)
+            """It may run late, so it passes by the iterations that may yet be saved."""
+            store.collect(self._epoch, settled, lambda pack: pack in keep, receipt, spared)
 
-        with suppress(OSError, Fenced, SaveDelayed):
-            unneeded = (listed or self._copies()).other_packs(keep)
-            order = protocol.Collect(iteration, unneeded, receipt, spared)
+        with suppress(OSError, Fenced, SaveDelayed, RegistryUnavailable):
+            receipt, unneeded = self._receipt(), (listed or self._copies()).other_packs(keep)
+            order = protocol.Collect(before, unneeded, receipt, spared)
             self._peers.broadcast(order, self._placement.disks)
-            self._departed.collect({disk.node for disk in self._placement.disks}, collect)
+            self._departed.collect(self._present, collect)
             if self._cluster.folder:
                 collect(handoff_store(self._cluster.folder, self._run))
 
-    def _finds_surplus(
-        self, manifest: Manifest, carried: list[PackContents], listed: Copies
-    ) -> bool:
-        """Nodes that return bring back copies that were replaced, and only a new save frees them.
+    @property
+    def _present(self) -> set[str]:
+        return {disk.node for disk in self._placement.disks}
 
-        That is tried once for the same disks, and only if they have the room for it.
+    def _lose_surplus(self, manifest: Manifest, listed: Copies, packs: list[PackContents]) -> bool:
+        """Nodes that depart or return leave these `packs` of the last save with further copies.
+
+        Those are deleted, unless the disks have the room to save everything anew, which also evens
+        out their loads. True if that is left to do.
         """
-        placement = self._placement
-        before, self._counted_on = self._counted_on, placement.disks
-        if before == placement.disks or any(disk.draining for disk in placement.disks):
-            return False
-        if all(len(listed.holders(each.pack)) <= placement.copies for each in carried):
-            return False
-        share = placement.copies * sum(tile.size for tile in manifest.tiles) // len(self.team)
-        with suppress(RegistryUnavailable):
-            return all_have_room(self._cluster, share)
+        with suppress(RegistryUnavailable, SaveDelayed):
+            copies, departed = self._placement.copies, self._departed.packs(self._present)
+            packs = [c for c in packs if c.pack in departed or len(listed.holders(c.pack)) > copies]
+            if not packs or (self._saved and self._saved.is_linked):
+                return False
+            size = copies * sum(tile.size for tile in manifest.tiles)
+            if all_have_room(self._cluster, size // min(len(self.team), len(self._present) or 1)):
+                return not any(disk.draining for disk in self._placement.disks)
+            self._shed(packs, listed)
         return False
 
-    def _packs_of(self, manifest: Manifest) -> list[PackContents]:
+    def _shed(self, packs: list[PackContents], listed: Copies) -> None:
+        """Delete the surplus copies of these packs of the last save. Links take no room."""
+        if not (self._saved and self._saved.is_linked):
+            departed = self._departed.packs(self._present)
+            if left := [contents for contents in packs if contents.pack in departed]:
+                self._departed.shed(self._present, listed.with_enough_intact(left))
+            listed.shed(packs)
+
+    def _packs_of(self, manifest: Manifest | None) -> list[PackContents]:
         saved = self._saved
         if saved is None:
             raise ValueError("The job has no save")
-        if (saved.epoch, saved.iteration) != (manifest.epoch, manifest.iteration):
+        manifest = self._committed or manifest
+        if not manifest or (saved.epoch, saved.iteration) != (manifest.epoch, manifest.iteration):
             manifest = self._copies().manifest(saved)
         return by_pack([*manifest.tiles, saved.manifest])
 
-    def _copies(self, refresh: bool = False) -> Copies:
+    def _copies(self, refresh: bool = False, links: bool | None = None) -> Copies:
+        """Unless told otherwise, new copies are `links` if those of the last save are."""
+        if links is None:
+            links = bool(self._saved and self._saved.is_linked)
         if refresh:
             self._refresh_placement()
         local = self._store if self._has_own_disk else None
-        return Copies(self._peers, self._placement, self._cluster.folder, local, self.slow_disks)
+        folder = self._cluster.folder
+        return Copies(self._peers, self._placement, folder, local, self.slow_disks, links)
 
-    def _refresh_placement(self, max_age: float = 0.0) -> None:
+    def _refresh_placement(self, max_age: float = 0.0) -> list[Member]:
         """Not part of an ordinary `secure`, so a save's load on the registry is the leader's."""
         with suppress(RegistryUnavailable):
             members = self._cluster.members(max_age)
             avoided = {member.name for member in members if member.life in self._avoided}
             self._placement = Placement(live_disks(members), self.copies, avoided)
             self._me = next((d for d in self._placement.disks if d.node == self._me.node), self._me)
+            if any(node.name == self._me.node and not self._is_home(node) for node in members):
+                self._has_own_disk = False
+            return members
+        return []
 
     @contextmanager
     def _waiting(self, what: str) -> Iterator[None]:
