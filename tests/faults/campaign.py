@@ -14,7 +14,7 @@ from pathlib import Path
 from tests.faults.check import summary
 from tests.faults.history import Violation
 from tests.faults.run import Outcome, prepare, run
-from tests.faults.scenarios import RUNS, SCANS, scenario
+from tests.faults.scenarios import EVERY_SCAN, RUNS, scenario
 
 
 def _one(seed, folder):
@@ -41,7 +41,7 @@ def main():
     folder = (options.folder or Path(tempfile.mkdtemp(prefix="nearhit-faults-"))).resolve()
     folder.mkdir(parents=True, exist_ok=True)
     began, outcomes = time.monotonic(), {}
-    for scan in SCANS:
+    for scan in EVERY_SCAN:
         prepare(folder, scan)
     with ProcessPoolExecutor(options.parallel) as pool:
         seeds = options.seeds or range(options.runs)

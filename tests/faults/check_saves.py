@@ -72,7 +72,7 @@ def check(history, figures, skew=0.0):
         yield from _one_record(record, skew)
         yield from _two_disks(history, record, disks, staged, skew)
         yield from _whole_generations(record, staged)
-        yield from _collection(record, disks, skew)
+        yield from _collection(history, record, disks, skew)
         yield from _resumes(history, record, staged, figures)
     yield from _orders_to_collect(history)
     yield from _announcements(history, skew)
@@ -157,11 +157,24 @@ def _whole_generations(record, staged):
                 yield Violation("whole save", f"{save} has {name} of iteration {stage.iteration}")
 
 
-def _collection(record, disks, skew):
+def _collection(history, record, disks, skew):
+    """A needed pack loses a copy only when a leader sheds it, and two other disks have it sound."""
+    several_hosts = len({copy.host for copies in disks.copies.values() for copy in copies}) > 1
+
+    def was_surplus(pack, copy):
+        orders = [
+            e.t for e in history.of("shedding") if pack in e.packs and e.t < copy.deleted + skew
+        ]
+        if not orders:
+            return False
+        left = disks.holders(pack, copy.deleted + skew, since=orders[-1])
+        sound = [other for other in left if other.damaged > orders[-1]]
+        return len({other.host if several_hosts else other.disk for other in sound}) > 1
+
     for save in record.saves:
         for pack in save.packs:
             for copy in disks.copies[pack]:
-                if copy.deleted + skew < save.needed_until:
+                if copy.deleted + skew < save.needed_until and not was_surplus(pack, copy):
                     what = f"{copy.node} deleted {pack} at {copy.deleted:.3f}"
                     yield Violation("safe collection", f"{what}, which {save} needed")
 

@@ -122,10 +122,10 @@ def flip_cache_wire(rig, chance):
         rig.advance(6)
 
 
-def flip_arenas(rig, chance):
+def flip_arenas(rig, chance, when="once it hits"):
     """In every arena of the clients and the workers, and in the solver's own entries."""
     with no_rollback(rig, "a damaged entry"):
-        until_hits(rig, chance)
+        until_hits(rig, chance) if when == "once it hits" else rig.advance(8)
         for _ in range(6):
             some_lookups(rig, 2)
             for name in rig.processes:

@@ -203,6 +203,11 @@ def _(module):
         finally:
             note("commit ended", **self.recorded_as)
 
+    @around(module.Saver, "_shed")
+    def _(shed, self, packs, *more):
+        note("shedding", packs=[contents.pack for contents in packs])
+        shed(self, packs, *more)
+
     @around(module.Saver, "load")
     def _(load, self, manifest, into, *more):
         load(self, manifest, into, *more)

@@ -17,8 +17,9 @@ import psutil
 
 from nearhit.cache.policy.gates import DEFAULT_TOLERANCE
 from nearhit.engine.payoff import ALWAYS_CACHE_VARIABLE
+from nearhit.state.packs import KEPT_FREE
 from tests.cluster.network import machines
-from tests.faults import check_saves, history, recorder
+from tests.faults import check_saves, history, program, recorder
 from tests.faults.check import check
 from tests.faults.disks import Disks
 
@@ -46,9 +47,9 @@ class Rig(ExitStack):
         self.length = ITERATIONS + scenario.more_iterations
         """The iterations that the first job's volume must have."""
         self._trap_numbers, self._gate = count(), 0
-        for part in ("traps", "fired", "logs"):
+        for part in ("traps", "fired", "logs", "room"):
             (folder / part).mkdir(parents=True)
-        names = "seed", "plant", "groups", "offload", "queued", "wide_planes"
+        names = "seed", "plant", "groups", "offload", "queued", "wide_planes", "planned_disks"
         settings = {name: getattr(scenario, name) for name in names}
         self._write("settings.json", json.dumps(settings))
         self.note = history.Writer(folder / "history")
@@ -70,6 +71,9 @@ class Rig(ExitStack):
             self.network = self.enter_context(machines(scenario.nodes + 1, self.folder))
         self.callback(lambda: self.kill(*self.processes))
         self.release(1)
+        if scenario.planned_disks:
+            self.room = self._planned_room()
+            self.set_room(self.room, *self.names)
         if scenario.etcd:
             self.cluster = "etcd://" + ",".join(self._etcd_address(i, 0) for i in range(3))
             self.start_etcd(0, 1, 2)
@@ -140,7 +144,12 @@ class Rig(ExitStack):
         self.wait(lambda: all(joins(name) > before[name] for name in names), f"{names} to join")
 
     def start_command(self, nodes=None):
-        self.start_recon("command", ["--out", self.volume, "--report", self.report], nodes)
+        if self.scenario.program:
+            words = "-m", program.__name__, self.cluster, self.length, self.volume
+            return self.spawn("command", [sys.executable, *words], self.scenario.nodes)
+        if self.scenario.venue != "private" and not self.scenario.planned_disks:
+            nodes = None
+        return self.start_recon("command", ["--out", self.volume, "--report", self.report], nodes)
 
     def start_recon(self, name, outputs, nodes=None, iterates=True):
         scenario = self.scenario
@@ -153,7 +162,12 @@ class Rig(ExitStack):
         if scenario.venue == "private":
             words += ["--nodes", nodes or scenario.nodes, "--work-dir", self.cluster]
         else:
-            words += ["--cluster", self.cluster, "--nodes", scenario.nodes - scenario.spare]
+            words += [
+                "--cluster",
+                self.cluster,
+                "--nodes",
+                nodes or scenario.nodes - scenario.spare,
+            ]
         self.spawn(name, [*NEARHIT, *words], scenario.nodes)
 
     def start_etcd(self, *members):
@@ -214,6 +228,19 @@ class Rig(ExitStack):
 
     def packs(self, name):
         return sorted(self.data_dir(name).glob("state/*/*.pack"))
+
+    def set_room(self, size, *names):
+        for name in names:
+            self._write(f"room/{name}", str(size))
+
+    def _planned_room(self):
+        """Less most of a plan's spare bytes, which would hide any fault of so small a job."""
+        if self.scenario.program:  # the data and two saves, with their parity
+            return int(3.3 * program.ARRAY_BYTES) + KEPT_FREE
+        words = ["plan", *self._scan_options, "--nodes", self.scenario.nodes - self.scenario.spare]
+        words += ["--cores", 1, "--sample-fits", "--json"]
+        plan = json.loads(subprocess.check_output([*NEARHIT, *map(str, words)]))
+        return plan["saves_disk"] - 3 * KEPT_FREE // 4
 
     def replace_disk(self, name, old=None):
         began, path = time.time(), self.data_dir(name)

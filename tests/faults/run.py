@@ -8,18 +8,28 @@ from collections import Counter
 from dataclasses import dataclass
 from itertools import groupby
 
+import numpy as np
+
 from nearhit.scans.volumes.drift import measure_drift
-from tests.faults import data_faults, faults, queue_faults, rack_faults, team_faults
+from tests.faults import (
+    data_faults,
+    faults,
+    program,
+    queue_faults,
+    rack_faults,
+    room_faults,
+    team_faults,
+)
 from tests.faults.check import check
 from tests.faults.history import Violation
 from tests.faults.rig import ITERATIONS, NEARHIT, Broken, Rig
-from tests.faults.scenarios import SCANS
+from tests.faults.scenarios import EVERY_SCAN
 from tests.recon.jobs import distance, read
 
 ROUNDING = 1e-5
 DRIFT, SAMPLE_DRIFT = 0.01, 0.02
 _FAULTS = vars(faults) | vars(data_faults) | vars(team_faults) | vars(rack_faults)
-_FAULTS |= vars(queue_faults)
+_FAULTS |= vars(queue_faults) | vars(room_faults)
 _GEOMETRY = ["--lamino-angle", "20", "--slices", "16"]
 
 
@@ -37,7 +47,7 @@ def prepare(folder, scan):
     path, volume = folder / f"{scan}.h5", folder / f"{scan}-volume.h5"
     if not volume.exists():
         for words in (
-            ["simulate", path, *SCANS[scan]],
+            ["simulate", path, *EVERY_SCAN[scan]],
             ["recon", path, "--out", volume, "--no-cache", "--nodes", "2"],
         ):
             subprocess.run([*NEARHIT, *words, *_GEOMETRY], check=True, stdout=subprocess.DEVNULL)
@@ -60,7 +70,11 @@ def run(scenario, folder, scans):
             for name, *arguments in scenario.faults:
                 rig.note("fault", what=[name, *arguments])
                 _FAULTS[name](rig, chance, *arguments)
-            if not scenario.plant:
+            if scenario.program:
+                _finish(rig)
+                if off := distance(np.load(rig.volume), program.result(rig.length)):
+                    found.append(Violation("same volume", f"{off:.2g} from the right result"))
+            elif not scenario.plant:
                 _finish(rig)
                 if rig.length != ITERATIONS:
                     reference = _exact(scan, rig.length, folder)

@@ -6,6 +6,8 @@ more of `HARDSHIPS` each, and seeds from `TEAMS_FROM` on those of `OF_TEAMS`. Se
 `WIDE_FROM` on have `wide_planes`, and those from `QUIET_FROM` on a fault that ends no process.
 From `CHANGES_FROM` on, faults repeat, or nodes come and go by plan. From `SHARED_FROM` on, the
 job is suspended or steered, or meets slow parts or a failure outside its iterations.
+From `ROOM_FROM` on, the disks have the planned size, also under a user's own program, or damage
+meets frequent saves.
 Everything else is drawn from the seed, but not the timing.
 """
 
@@ -20,6 +22,8 @@ SCANS = {
     "tissue": ["--phantom", "tissue", "--size", "56", "--seed", "1"],
     "wide": ["--phantom", "particles", "--size", "48", "--sample-width", "2.5", "--seed", "2"],
 }
+EVERY_SCAN = SCANS | {"large": ["--phantom", "chip", "--size", "160", "--angles", "96"]}
+"""Only for that one do the saves outweigh what each of their files takes on top."""
 
 
 @dataclass(frozen=True)
@@ -63,6 +67,10 @@ class Scenario:
     cached: bool = False
     save_every: int | None = 3
     clients: int = 2
+    planned_disks: bool = False
+    """Each disk has the room that `plan` asks for, and no more."""
+    program: bool = False
+    """A solver on `open_state` takes the place of `recon`. It saves every iteration."""
     plant: str | None = None
     until: str | None = None
     """A rule. Once it has been broken, the run waits for nothing more."""
@@ -211,7 +219,23 @@ SHARED = [
     *((fault, {}) for fault in _both(("slow_disk",))),
     (("kill", "node", "member"), {"loss_in_set_up": True, "venue": "machines"}),
 ]
-RUNS = SHARED_FROM + 3 * len(SHARED)
+
+ROOM_FROM = SHARED_FROM + 3 * len(SHARED)
+ON_SMALL_DISKS = {"planned_disks": True, "scan": "large", "nodes": 4}
+OF_A_PROGRAM = {"planned_disks": True, "program": True, "save_every": 1}
+_CROWDING = [("fill_disks",), ("away_and_back",)]
+ROOM = [
+    *((fault, ON_SMALL_DISKS) for fault in (*_CROWDING, ("crash_in_first_saves",))),
+    *((fault, ON_SMALL_DISKS) for fault in (("shrink_team",), ("rolling_restart",))),
+    (("drain", "member"), ON_SMALL_DISKS | {"nodes": 3}),
+    (("fail_etcd", "pause", 2), ON_SMALL_DISKS | {"etcd": True}),
+    *((("drain_in_commit", w, 1), ON_SMALL_DISKS | {"spare": True}) for w in ("first", "later")),
+    *((fault, OF_A_PROGRAM) for fault in (*_CROWDING, ("crash_in_first_saves",))),
+    *((("drain_in_commit", w, 2), OF_A_PROGRAM | {"nodes": 4}) for w in ("first", "later")),
+    *((("flip_arenas", "at once"), {"cached": True, "save_every": n}) for n in (1, 2)),
+    *((("flip_tiles", "member"), {"cached": True, "save_every": n}) for n in (1, 2)),
+]
+RUNS = ROOM_FROM + 3 * len(ROOM)
 
 
 def scenario(seed):
@@ -223,6 +247,8 @@ def scenario(seed):
 
 
 def _drawn(seed):
+    if seed >= ROOM_FROM:
+        return _room(seed)
     if seed >= SHARED_FROM:
         return _shared(seed)
     if seed >= RELAYS_FROM:
@@ -243,6 +269,13 @@ def _drawn(seed):
 def _save_every(chance, default=False):
     chance.random()  # unused, but without this draw every seed would stand for another scenario
     return None if default else chance.randint(1, 4)
+
+
+def _room(seed):
+    chance, (first, kind) = random.Random(seed), ROOM[(seed - ROOM_FROM) % len(ROOM)]
+    drawn = {"save_every": chance.randint(2, 4), "cached": chance.random() < 0.5} | kind
+    later = chance.choice(_CROWDING if "planned_disks" in kind else _both(("kill", "node")))
+    return Scenario((first, later), seed, sockets=chance.random() < 0.5, clients=0, **drawn)
 
 
 def _shared(seed):

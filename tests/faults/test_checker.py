@@ -163,3 +163,25 @@ def test_a_drain_must_save_its_last_iteration(tmp_path, unsaved, empty_epochs):
     done = [step | {"iteration": n, "t": n} for n in range(1, 3 + unsaved)]
     drain = {"kind": "recovery", "job": "job", "epoch": 2 + empty_epochs, "planned": True}
     assert rollbacks(tmp_path, *done, drain) == ["no needless rollback"] * unsaved
+
+
+@pytest.mark.parametrize(
+    ("disks", "is_shed", "is_damaged", "is_safe"),
+    [("abc", True, False, True), ("abc", False, False, False), ("abc", True, True, False),
+     ("ab", True, False, False)],
+)  # fmt: skip
+def test_a_needed_pack_may_lose_only_a_third_copy_that_was_shed(
+    tmp_path, disks, is_shed, is_damaged, is_safe
+):
+    events = [version(1, 1, [2, 1, "a.pack"], 3)]
+    for disk in disks:
+        syncs = [f"/{disk}/state/run/draft", f"/{disk}/state/run", f"/{disk}/state", f"/{disk}"]
+        events += [
+            {"kind": "rename", "source": syncs[0], "path": f"{syncs[1]}/a.pack", "disk": disk}
+        ]
+        events += [{"kind": "fsync", "path": p, "began": 1, "t": 2, "pid": 1} for p in syncs]
+    damage = {"kind": "disk damaged", "path": "/b", "packs": ["a.pack"], "began": 4, "t": 4}
+    events += [damage] * is_damaged + [{"kind": "shedding", "packs": ["a.pack"], "t": 5}] * is_shed
+    write(tmp_path, *events, {"kind": "delete", "path": "/a/state/run/a.pack", "t": 6})
+    found = check_saves.check(Reader(tmp_path).refresh(), Counter())
+    assert [violation.rule for violation in found] == ["safe collection"] * (not is_safe)

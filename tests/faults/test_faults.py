@@ -5,7 +5,16 @@ import shutil
 import pytest
 
 from tests.faults.check import summary
-from tests.faults.scenarios import CATALOGUE, HARDER, OF_TEAMS, RUNS, Scenario, scenario
+from tests.faults.scenarios import (
+    CATALOGUE,
+    HARDER,
+    OF_A_PROGRAM,
+    OF_TEAMS,
+    ON_SMALL_DISKS,
+    RUNS,
+    Scenario,
+    scenario,
+)
 
 SHORT = {
     "paused while finishing": Scenario((("pause_at_the_end", "volume.finished"),), clients=0),
@@ -108,6 +117,10 @@ SHORT = {
     ),
     "suspended, and then finished early": Scenario(
         (("suspend",), ("steer", "finish", "leader")), queued=True, memory="1G", clients=0
+    ),
+    "small disks": Scenario((("away_and_back",), ("fill_disks",)), clients=0, **ON_SMALL_DISKS),
+    "a program's holders drain in a commit": Scenario(
+        (("drain_in_commit", "first", 2), ("fill_disks",)), nodes=4, clients=0, **OF_A_PROGRAM
     ),
     "two jobs": Scenario((("kill", "node", "leader"),), jobs=2, clients=0),
 }

@@ -2,6 +2,7 @@
 
 RIG/settings.json   how to run the cache and the solver, and a bug to plant
 RIG/gate            the leader waits at this iteration, so a short job outlasts its faults
+RIG/room/NODE       the bytes of that node's disk, if the scenario limits them
 RIG/traps/NAME      one trap: step, action, and optionally node, role and times
 """
 
@@ -56,6 +57,8 @@ def install(rig, note):
     _act_large(settings["groups"], settings["offload"], settings["queued"])
     if settings["wide_planes"]:
         _act_wide(note)
+    if settings["planned_disks"]:
+        _limit_disks(rig)
     if settings["seed"] % 2:
         _spread_saves()
     if settings["seed"] % 3 == 0:
@@ -320,6 +323,17 @@ def _act_wide(note):
                 took("streams")
                 took("offloaded streams")
             return step(self, *arguments, **options)
+
+
+def _limit_disks(rig):
+    @on_import("nearhit.state.packs")
+    def _(module):
+        from tests.state import small_disks
+
+        def size(folder):
+            return int((rig / "room" / folder.name).read_text())
+
+        small_disks.limit(setattr, rig / "disks/nodes", size)
 
 
 def _spread_saves():

@@ -10,6 +10,7 @@ from pathlib import Path
 import numpy as np
 from msgspec.structs import replace
 
+from nearhit.cluster.agent.departure import Departure
 from nearhit.cluster.handle import Cluster, Member
 from nearhit.state import steps
 from nearhit.state.disks.service import StateService
@@ -74,6 +75,12 @@ class Rig(Cluster):
         for part in self._running.pop(name, ()):
             part.close()
         self.nodes[name] = replace(self.nodes[name], up=not noticed)
+
+    def drain(self, name: str) -> Departure:
+        self.nodes[name] = replace(self.nodes[name], draining=True)
+        departure = self._running[name][1].departure
+        departure.is_draining = True
+        return departure
 
     def wipe(self, name: str) -> None:
         """The node dies and its disk is lost."""

@@ -8,6 +8,7 @@ from nearhit.cluster.handle import Cluster
 from nearhit.state.ledger import list_jobs
 from tests.cluster.rig import up_names
 from tests.recon.jobs import command, start_recon, wait_for
+from tests.recon.recovery.test_changing_nodes import nodes as nodes
 
 
 def test_a_node_shows_that_it_drains_and_sigint_cuts_that_short(scan, tmp_path, gate):
@@ -29,3 +30,12 @@ def test_a_node_shows_that_it_drains_and_sigint_cuts_that_short(scan, tmp_path, 
         node.send_signal(signal.SIGINT)
         assert node.wait() == 0 and "in vain" not in log.read_text()
         assert up_names(cluster) == {"a"}
+
+
+def test_a_drained_node_names_the_parts_of_volumes_that_only_it_holds(scan, nodes):
+    nodes.start("ab")
+    assert nodes.recon(scan, "--out-on-nodes", "--iterations", 2, "--nodes", 1).wait(120) == 0
+    [part] = nodes.folder.glob("disks/*/volumes/*/v_y*")
+    holder = part.parents[2].name
+    assert nodes.stop("ab") == [0, 0]
+    assert [str(part) in nodes.log(name) for name in "ab"] == [name == holder for name in "ab"]

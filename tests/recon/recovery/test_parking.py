@@ -16,6 +16,7 @@ from nearhit.recon.command.collecting import collect
 from nearhit.state.ledger import list_jobs
 from tests.recon.jobs import TILT, distance, read, start_recon, wait_for
 from tests.recon.killed_commands import BLIND, HELD_AT_THE_END, at_start, finish
+from tests.recon.recovery.test_changing_nodes import nodes as nodes
 
 ITERATIONS = 30
 OPTIONS = {"lamino_angle": TILT, "slices": 16, "iterations": ITERATIONS, "no_cache": True}
@@ -35,14 +36,16 @@ def up(tmp_path, monkeypatch, gate):
     return lambda nodes: local.private(tmp_path / "cluster", nodes)
 
 
-def leave(scan, out, cluster, gate):
+def leave(scan, out, cluster, gate, **more):
     def interrupt(progress):
         if progress.iteration:
             raise KeyboardInterrupt(progress.id)
 
     cluster_folder.mark_standing(cluster.folder)
     with gate.shut(5), pytest.raises(KeyboardInterrupt) as stopped:
-        nearhit.reconstruct(scan, out=out, cluster=cluster.spec, progress=interrupt, **OPTIONS)
+        nearhit.reconstruct(
+            scan, out=out, cluster=cluster.spec, progress=interrupt, **OPTIONS | more
+        )
     return stopped.value.args[0]
 
 
@@ -116,3 +119,64 @@ def test_a_job_that_cannot_save_keeps_its_node(scan, wanted, tmp_path, gate, up)
         wait_for(lambda: progress.peek().beat > first + 15, "three times its patience")
         assert not nearhit.reconstruct(scan, out=out, cluster=cluster.spec, **OPTIONS).resumed_from
     assert distance(read(out), wanted) < 1e-5
+
+
+FAILS_ONCE = """
+from nearhit.cluster.registry.base import RegistryUnavailable
+from nearhit.jobs.worker import epoch
+from nearhit.state.errors import SaveDelayed
+from nearhit.state.saves.saver import Saver
+import os, sys
+def fail_once(owner, name, error, is_due):
+    def failing(*given):
+        if is_due(*given) and not os.path.exists({mark!r}):
+            open({mark!r}, "w").close()
+            raise error
+        return usual(*given)
+    usual = getattr(owner, name)
+    setattr(owner, name, failing)
+def is_parking(*_):
+    return sys._getframe(2).f_code.co_name == "_is_queued"
+"""
+OBSTACLES = {
+    "the registry": "fail_once(epoch.Queue, 'ticket', RegistryUnavailable('down'), is_parking)",
+    "a save": f"fail_once(Saver, 'commit', SaveDelayed('full'), lambda *a: a[1] == {ITERATIONS})",
+}
+
+
+@pytest.mark.parametrize("what", OBSTACLES)
+def test_a_job_parks_though_its_first_try_fails(scan, tmp_path, monkeypatch, gate, what):
+    fails = FAILS_ONCE.format(mark=str(mark := tmp_path / "failed")) + OBSTACLES[what]
+    at_start(tmp_path, monkeypatch, gate.code + BLIND + IMPATIENT + fails)
+    with local.private(tmp_path / "cluster", 2) as cluster:
+        wait_until_parked(cluster, leave(scan, tmp_path / "v.h5", cluster, gate, save_every=1000))
+    assert mark.exists()
+
+
+def solved_and_unattended(scan, nodes, gate):
+    job = leave(scan, nodes.folder / "v.h5", nodes.cluster, gate, save_every=1000)
+    wait_for(lambda: nodes.progress().awaits_command, "its wait")
+    return job
+
+
+def test_a_job_that_was_solved_on_a_lone_node_parks_once_another_is_up(scan, nodes, gate, up):
+    nodes.start("a")
+    job = solved_and_unattended(scan, nodes, gate)
+    nodes.start("b")
+    wait_until_parked(nodes.cluster, job)
+
+
+@pytest.mark.parametrize(("first", "later"), [("ab", ""), ("a", "b")])
+def test_a_drain_waits_until_a_solved_volume_is_saved(
+    scan, wanted, tmp_path, monkeypatch, nodes, gate, first, later
+):
+    at_start(tmp_path, monkeypatch, gate.code + BLIND)
+    nodes.start(first)
+    job = solved_and_unattended(scan, nodes, gate)
+    nodes.running["a"].terminate()
+    wait_for(lambda: "draining: waiting for job" in nodes.log("a"), "its wait")
+    nodes.start(later)
+    assert nodes.stop("a") == [0] and nodes.saved() == ITERATIONS
+    assert f"no second disk or host stays for the saves of job {job}, so keep" in nodes.log("a")
+    collect(nodes.cluster.spec, job, str(tmp_path / "fetched.h5"), False, lambda _: None)
+    assert distance(read(tmp_path / "fetched.h5"), wanted) < 1e-5

@@ -104,4 +104,8 @@ capacity.os.stat = lambda path: types.SimpleNamespace(st_dev=str(path).endswith(
 def test_a_leaders_own_tight_disk_does_not_make_the_others_share(one_copy, tmp_path, monkeypatch):
     leave_free(monkeypatch, tmp_path, OUTPUT + int(1.2 * one_copy), OTHER_DEVICES)
     job = OPTIONS | {"nodes": 3, "iterations": 4, "save_every": 2}
-    assert nearhit.reconstruct(tmp_path / "scan.h5", out=tmp_path / "v.h5", **job).saved == [0, 2, 4]
+    assert nearhit.reconstruct(tmp_path / "scan.h5", out=tmp_path / "v.h5", **job).saved == [
+        0,
+        2,
+        4,
+    ]
