@@ -1,44 +1,19 @@
 """Phase and complex waves are unwrapped, levelled and given their sign."""
 
-from functools import cache
-
 import numpy as np
 import pytest
 
 from benchmarks import phase_scans
-from benchmarks.phase_scans import TILT, in_ellipse, waves, with_planes
+from benchmarks.phase_scans import in_ellipse, waves, with_planes
 from nearhit import NearhitError
-from nearhit.checks.instrument import corrected
 from nearhit.checks.summary import summarise
 from nearhit.lamino.simulation.projector import Kind, project, shapes
 from nearhit.questions import OpenQuestions
 from nearhit.scans import open_scan
 from nearhit.scans.prepare import phase_frames
 from nearhit.scans.prepare.phase_frames import unwrapped
-from nearhit.scans.prepare.preparer import Preparer
 from nearhit.scans.source import ScanSource
-
-FITS, WIDE = 0.7, 2.5
-DEGREES = np.arange(120) * 3.0
-
-
-@cache
-def lags(width):
-    return phase_scans.sample(96, width)[1]
-
-
-def wrapped(lines):
-    return np.angle(waves(lines))
-
-
-def prepared(folder, frames, tilt=TILT, checks=True, **options):
-    """The views that would be solved, and the corrections."""
-    options.setdefault("normalised", "complex" if frames.dtype.kind == "c" else "phase")
-    path = phase_scans.write(folder / "s.h5", frames, DEGREES)
-    with open_scan(ScanSource(str(path), **options)) as opened:
-        scan = corrected(opened, checks, tilt=tilt)
-        views, _ = Preparer(scan.source, scan.references()).prepare(scan.read_raw(0, 120), 0)
-    return views, scan.source.corrections
+from tests.scans.phases import DEGREES, FITS, WIDE, lags, prepared, wrapped
 
 
 def noisy(table, tilt):
@@ -59,7 +34,8 @@ FORMS = {
 
 @pytest.mark.parametrize("form", FORMS)
 def test_air_gives_the_true_line_integrals_in_any_form(tmp_path, form):
-    views, corrections = prepared(tmp_path, FORMS[form](lags(FITS)))
+    told = {"phase_sign": "positive"} if form in ("clean", "planes") else {}
+    views, corrections = prepared(tmp_path, FORMS[form](lags(FITS)), **told)
     assert np.abs(views - lags(FITS)).max() < 0.01 and not corrections.is_relative
 
 
@@ -119,7 +95,7 @@ def test_a_pillar_of_many_turns_is_levelled_on_its_sides(tmp_path):
 
 
 def test_phase_that_was_unwrapped_keeps_its_steep_edges(tmp_path):
-    views, _ = prepared(tmp_path, with_planes(20 * lags(FITS)))
+    views, _ = prepared(tmp_path, with_planes(-20 * lags(FITS)))
     assert np.abs(views - 20 * lags(FITS)).max() < 0.2
 
 
@@ -190,7 +166,6 @@ def test_a_view_that_ptychography_left_flat_is_refused(tmp_path):
         prepared(tmp_path, frames)
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="it unwraps like any other")
 def test_a_view_of_smooth_nonsense_is_named(tmp_path):
     frames = waves(lags(FITS))
     rows, columns = np.indices(frames.shape[1:])

@@ -54,7 +54,6 @@ CASES = {
 }
 """Each job's command, and the exact volumes that 0.6.0 gave for it."""
 MOST_EXACT_DISTANCE = 1e-4
-MOST_CACHED_DISTANCE = 1e-3
 
 
 @pytest.fixture(autouse=True)
@@ -81,15 +80,24 @@ def resumed(line):
 def check_resumes(line, wanted, resumed_from=SAVED_ITERATION):
     report = resumed(line)
     assert set(report["resumed_from"]) == {resumed_from}
-    most = MOST_CACHED_DISTANCE if "--cache on" in line else MOST_EXACT_DISTANCE
+    is_cached = "--cache on" in line  # its iterations are done again
+    assert report["discarded"] == resumed_from * is_cached
+    assert is_cached == any("began this job" in notice for notice in report["notices"])
     for ours, theirs in zip(report["volumes"], wanted, strict=True):
-        assert distance(read(ours), read(theirs)) < most
+        assert distance(read(ours), read(theirs)) < MOST_EXACT_DISTANCE
 
 
 @pytest.mark.parametrize("case", CASES)
 def test_a_job_of_0_6_0_resumes_and_gives_that_releases_volume(case):
     line, wanted = CASES[case]
     check_resumes(f"{line} --out {case}-out.h5", wanted)
+
+
+def test_a_job_of_0_6_0_whose_phase_jumps_goes_on_and_is_doubted():
+    run(FOLDER, f"recon jumps.h5 {PHASE} --out jumps-out.h5 --report resumed.json", status=1)
+    report = json.loads(Path("resumed.json").read_text())
+    assert report["resumed_from"] == [SAVED_ITERATION]
+    assert "jumps by 2π" in report["doubts"][str(FOLDER / "jumps-out.doubtful.h5")]
 
 
 def test_a_standing_cluster_of_0_6_0_finishes_its_job_and_keeps_its_parts():

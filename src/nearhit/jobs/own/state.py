@@ -134,7 +134,7 @@ class State:
             int(_BANDS_SHARE * (self._memory or 0)) // _BANDS_IN_MEMORY, _MOST_BAND_BYTES
         )
         room = self._memory and self._memory - _BANDS_IN_MEMORY * self._band_bytes
-        self._exits = ExitStack()
+        self._exits, self._pid = ExitStack(), os.getpid()
         folder = Path(scratch or Path(self._node.data_dir, "scratch"))
         self._pager = self._exits.enter_context(Pager(folder, room, is_strict=True))
         self._arrays = NodeArrays(self._pager, ranks.size, ranks.rank)
@@ -170,6 +170,8 @@ class State:
             raise NearhitError(f"{name} is saved, so ask for it before resume()")
         values = self._arrays.allocate(array).view()  # the caller may give theirs another shape
         self._declared.append((array, values))
+        if array.saves is not Saves.ONCE:
+            self._pager.keep_from_forks(values)
         return values
 
     def rows(self, values: np.ndarray) -> slice:
@@ -251,6 +253,8 @@ class State:
 
     def __exit__(self, kind: type | None, *_: object) -> None:
         """The saves stay. After an exception it doesn't wait, since other ranks may be gone."""
+        if os.getpid() != self._pid:  # a forked child shares the parent's connections
+            return
         with self._exits:
             try:
                 if not kind:

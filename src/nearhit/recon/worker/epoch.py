@@ -195,7 +195,7 @@ class Epoch(BaseEpoch):
             self._kept_start: KeptStart | None = None
             self._discarded: Tally | None = None
             refills = self._load() if self._record.saved else self._read()
-            saver.large_findings = {_FORMAT: b"%d" % FORMAT}
+            saver.large_findings[_FORMAT] = b"%d" % FORMAT
             if self._leads and self._spec.request.checks:
                 saver.large_findings[_SAMPLES] = self._findings.samples.get() or b""
             if problem.direct:
@@ -407,7 +407,8 @@ class Epoch(BaseEpoch):
         return is_whole
 
     def _has_sound_state(self, manifest: Manifest) -> bool:
-        return not self._spec.iterates_again or manifest.findings.get(_FORMAT) == b"%d" % FORMAT
+        saved_in = int(manifest.findings.get(_FORMAT, b"0"))
+        return not self._spec.iterates_again or saved_in >= self._spec.sound_format
 
     def _solve(self) -> bool:
         """True after the last iteration, and False if the job was told to stop before it."""
