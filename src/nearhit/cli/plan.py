@@ -107,7 +107,7 @@ def plan(
     from nearhit.lamino.solver.zoom import MOST_NODES, Region, plan_zoom
     from nearhit.recon.job.memory import Instrument, MemoryNeeds, form_on_one_machine
     from nearhit.recon.job.region_memory import needs_with_zoom
-    from nearhit.recon.queue.capacity import corner_share, saves_disk, with_disks
+    from nearhit.recon.queue.capacity import corner_share, saves_disk, scratch_disk, with_disks
     from nearhit.scans.prepare.preparer import chain_for, rows_beside
 
     check_roll(roll := rotation_axis_roll or 0.0)
@@ -182,7 +182,11 @@ def plan(
         ("least_memory", least, "least --memory"),
         ("saves_disk", saves_disk(needs, copies), "disk for saves"),
         ("least_saves_disk", saves_disk(needs, 1), "  at least, on one machine"),
-        ("scratch_disk", needs.scratch_disk(budget), "disk for offloaded state"),
+        (
+            "scratch_disk",
+            scratch_disk(needs, budget, may_span_machines),
+            "disk for offloaded state",
+        ),
     ]
     if needs.sharing_memory and not may_span_machines:
         rows.insert(3, ("sharing_memory", needs.sharing_memory, "  with shared memory"))

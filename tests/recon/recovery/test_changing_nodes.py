@@ -182,9 +182,9 @@ def test_a_job_waits_if_the_first_nodes_to_start_lack_its_memory(scan, nodes):
 def test_a_team_that_began_again_goes_over_to_the_save_that_late_nodes_bring(scan, nodes, gate):
     registry, backup = nodes.cluster.folder / "registry", nodes.folder / "backup"
     nodes.start("ab")
-    with gate.shut(2):
+    with gate.shut(1):
         recon = nodes.recon(scan, "--save-every", 10, "--nodes", 2)
-        wait_for(lambda: nodes.record() and nodes.progress().iteration, "an iteration")
+        wait_for(lambda: nodes.record() and nodes.progress().state == "solving", "an iteration")
         recon.kill()
         shutil.copytree(registry / "records", backup, ignore=shutil.ignore_patterns(".draft-*"))
         with gate.shut(105):

@@ -58,15 +58,16 @@ def test_a_running_job_has_the_number_that_was_last_given(
             nearhit.reconstruct(scan, out=tmp_path / "v.h5", **options)
 
     beats = set()
-    with gate.shut(2):
-        attach(lambda progress: progress.iteration, copies=first, save_every=500)
+    with gate.shut(1):
+        attach(lambda progress: progress.state == "solving", copies=first, save_every=500)
         attach(lambda progress: beats.add(progress.beat) or len(beats) > 4, copies=second)
         if first:  # as for a queued job, the team that saves has seen only the second command
             os.kill(control.probe(standing.members()[0], standing.secret).pids.workers[0], 9)
             wait_for(lambda: only_job(standing).epoch > 1, "another epoch")
         with gate.shut(8):
-            saved = wait_for(lambda: only_job(standing).saved, "a save", 60)
-            assert set(packs_in(standing).values()) == {3} == {saved.copies}
+            wait_for(lambda: only_job(standing).saved_iteration, "a save", 60)
+            wait_for(lambda: set(packs_in(standing).values()) == {3}, "the older save to go", 5)
+            assert only_job(standing).saved.copies == 3
 
 
 def only_job(cluster):

@@ -22,7 +22,7 @@ def stop_after(iteration, gate, scan, **job):
 
     with gate.shut(iteration + 5), pytest.raises(KeyboardInterrupt):
         nearhit.reconstruct(scan, progress=interrupt, **job)
-    return sorted(job["out"].parent.glob("*.work/nodes/*/state/*/1-10-*.pack"))
+    return sorted(job["out"].parent.glob("*.work/nodes/*/state/*/1-0-*.pack"))
 
 
 def garble(pack):

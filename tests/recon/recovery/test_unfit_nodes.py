@@ -83,7 +83,8 @@ def test_a_node_with_too_little_memory_is_never_chosen(scan, tmp_path, monkeypat
 
         def saved():
             assert recon.poll() is None, recon.communicate()[0]
-            return [job for job, record in list_jobs(cluster.registry).items() if record.saved]
+            records = list_jobs(cluster.registry).items()
+            return [job for job, record in records if record.saved_iteration]
 
         [job] = wait_for(saved, "a save")
         spec = read_spec(Ledger(cluster.registry, job).spec())

@@ -181,8 +181,7 @@ def test_a_job_whose_workers_are_stuck_gives_way_and_keeps_its_save(
     monkeypatch.setenv("PYTHONPATH", str(tmp_path), prepend=os.pathsep)
     cluster = up(ONE_JOB, programs=Programs(caretaker="impatient:start"))
     stuck = submit_and_leave(cluster, scan, tmp_path / "stuck.h5", *ENDLESS, "--save-every", 50)
-    saved = wait_for(lambda: list_jobs(cluster.registry)[stuck].saved, "a save").iteration
-    assert saved > 0
+    saved = wait_for(lambda: list_jobs(cluster.registry)[stuck].saved_iteration, "a save")
     for node in cluster.members():
         subprocess.run(
             ["kill", "-STOP", str(control.probe(node, cluster.secret).workers[stuck].pid)]

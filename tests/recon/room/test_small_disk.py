@@ -73,6 +73,7 @@ def test_what_a_resumed_job_calls_saved_is_in_two_files(
 
         def interrupt(_, receipts=f"*/state/*/*-{iteration}.receipt"):
             packs = {pack.name.split("-")[1] for pack in nodes.glob("*/state/*/*.pack")}
+            packs -= {"0"} if receipts.endswith("-10.receipt") else set()
             if len([*nodes.glob(receipts)]) == 2 and (is_tight[1] or len(packs) == 1):
                 raise KeyboardInterrupt
 
@@ -102,7 +103,7 @@ capacity.os.stat = lambda path: types.SimpleNamespace(st_dev=str(path).endswith(
 
 
 def test_a_leaders_own_tight_disk_does_not_make_the_others_share(one_copy, tmp_path, monkeypatch):
-    leave_free(monkeypatch, tmp_path, OUTPUT + int(1.2 * one_copy), OTHER_DEVICES)
+    leave_free(monkeypatch, tmp_path, OUTPUT + int(1.6 * one_copy), OTHER_DEVICES)
     job = OPTIONS | {"nodes": 3, "iterations": 4, "save_every": 2}
     assert nearhit.reconstruct(tmp_path / "scan.h5", out=tmp_path / "v.h5", **job).saved == [
         0,

@@ -339,7 +339,7 @@ class MemoryNeeds:
         if self.nodes <= 2:
             return 2 * self.one_copy_disk
         more = self.saved + self.is_warm * self.volume + 2 * self.solver // (self.nodes - 1)
-        return 2 * self.one_copy_disk + self.saves * (more + most_parity_bytes(more))
+        return 2 * (self.one_copy_disk + self.saves * (more + most_parity_bytes(more)) // 2)
 
     def scratch_disk(self, budget: Budget) -> int:
         if budget.arrays is None:

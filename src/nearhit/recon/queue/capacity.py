@@ -113,8 +113,9 @@ class JobSizing(NamedTuple):
     def disk(self, team: list[Member], disks: int, memory: int, copies: int) -> int:
         needs = with_disks(needs_of(prepared := self.prepared, team), disks)
         budget = budget_within(prepared, needs, memory, team[0])
+        is_apart = len({node.host for node in team}) > 1
         parts = prepared.spec.out_on_nodes * _output_bytes(prepared.spec) // len(team)
-        return saves_disk(needs, copies) + needs.scratch_disk(budget) + parts
+        return saves_disk(needs, copies) + scratch_disk(needs, budget, is_apart) + parts
 
 
 def fits(prepared: PreparedJob, team: list[Member]) -> bool:
@@ -250,6 +251,12 @@ def budget_within(prepared: PreparedJob, needs: MemoryNeeds, limit: int, node: M
 
 def saves_disk(needs: MemoryNeeds, copies: int) -> int:
     return needs.saves_disk * copies // LEAST_COPIES if copies > 1 else needs.one_copy_disk
+
+
+def scratch_disk(needs: MemoryNeeds, budget: Budget, is_apart: bool) -> int:
+    """Separate machines need the room to take over a lost one's offloaded state."""
+    size = needs.scratch_disk(budget)
+    return size + (size // (needs.nodes - 1) if is_apart and needs.nodes > 1 else 0)
 
 
 def check_nodes(

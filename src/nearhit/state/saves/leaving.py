@@ -54,9 +54,10 @@ def jobs_that_need(
             if not held.pass_on_receipt(saved, [*heirs]):
                 return True
             uncommitted -= here
-        if uncommitted and held.record:
-            forsaken[run] = held.record.saved
-        return run in forsaken and is_saving(job_of(run))
+        if not (uncommitted and held.record):
+            return False
+        forsaken[run] = held.record.saved
+        return held.record.status == "running" and is_saving(job_of(run))
 
     def is_as_judged() -> bool:
         return _packs_in(data_dir) == judged and all(
