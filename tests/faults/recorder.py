@@ -272,11 +272,11 @@ def _(module):
 @on_import("nearhit.jobs.worker.saving")
 def _(module):
     @around(module.Saving, "decide")
-    def _(decide, self, iteration, *more):
+    def _(decide, self, iteration, *more, **options):
         note("iteration", iteration=iteration, **self._saver.recorded_as)
         reach("iteration", (iteration, self._mesh))
         reach("decide", self)
-        return decide(self, iteration, *more)
+        return decide(self, iteration, *more, **options)
 
     @around(module.Saving, "_in_background")
     def _(start, self, task):

@@ -73,7 +73,7 @@ class Rig(ExitStack):
         self.release(1)
         if scenario.planned_disks:
             self.room = self._planned_room()
-            self.set_room(self.room, *self.names)
+            self.set_room(self.room + KEPT_FREE, *self.names)  # or the job would be refused
         if scenario.etcd:
             self.cluster = "etcd://" + ",".join(self._etcd_address(i, 0) for i in range(3))
             self.start_etcd(0, 1, 2)
@@ -87,6 +87,8 @@ class Rig(ExitStack):
             self.kill(name := self.sprung(trap).node)
             self.start_nodes(name)
         self.advance(0)
+        if scenario.planned_disks:
+            self.set_room(self.room, *self.names)
         running = 1 if scenario.queued else scenario.jobs
         for name, volume in self.other_jobs.items():
             self.start_recon(name, ["--out", volume])
@@ -140,13 +142,14 @@ class Rig(ExitStack):
             words += ["--memory", self.scenario.memory] if self.scenario.memory else []
             words += ["--rack", f"rack{index % racks}"] if (racks := self.scenario.racks) else []
             host = {"NEARHIT_MACHINE": f"host{index // 2}"} if self.scenario.paired else {}
+            host |= {"NEARHIT_MACHINE": name} if self.scenario.planned_disks else {}
             self.spawn(name, [*NEARHIT, *words], index, **{history.NODE: name}, **host)
         self.wait(lambda: all(joins(name) > before[name] for name in names), f"{names} to join")
 
     def start_command(self, nodes=None):
         if self.scenario.program:
             words = "-m", program.__name__, self.cluster, self.length, self.volume
-            return self.spawn("command", [sys.executable, *words], self.scenario.nodes)
+            return self.spawn("command", [sys.executable, *words], NEARHIT_MACHINE=self.names[0])
         if self.scenario.venue != "private" and not self.scenario.planned_disks:
             nodes = None
         return self.start_recon("command", ["--out", self.volume, "--report", self.report], nodes)

@@ -12,6 +12,7 @@ from tests.faults.rig import Broken
 
 def saves_resume(rig, chance):
     """No fault: one of the next three saves is committed."""
+    rig.wait_until_idle()
     since = time.time()
     for _ in range(3):
         rig.advance(rig.scenario.save_every)

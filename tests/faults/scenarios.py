@@ -275,7 +275,12 @@ def _room(seed):
     chance, (first, kind) = random.Random(seed), ROOM[(seed - ROOM_FROM) % len(ROOM)]
     drawn = {"save_every": chance.randint(2, 4), "cached": chance.random() < 0.5} | kind
     later = chance.choice(_CROWDING if "planned_disks" in kind else _both(("kill", "node")))
-    return Scenario((first, later), seed, sockets=chance.random() < 0.5, clients=0, **drawn)
+    faults = (
+        first,
+        *[("saves_resume",)] * (first[0] in ("fail_etcd", "drain", "rolling_restart")),
+        later,
+    )
+    return Scenario(faults, seed, sockets=chance.random() < 0.5, clients=0, **drawn)
 
 
 def _shared(seed):

@@ -1,5 +1,6 @@
 """Failed saves and surplus copies go without a commit, but never a copy that a save needs."""
 
+import json
 import shutil
 from pathlib import Path
 
@@ -85,6 +86,10 @@ def test_a_commit_without_an_answer_keeps_its_packs_until_the_registry_has_ruled
                 rig.save(savers, iteration)
             savers[0].clear_away(iteration + 1, first)
             assert {path.name.split("-")[1] for path in packs(rig)} == {"1", "2"}
+    running = rig.secure(savers, 2, "running")
+    savers[0].resolve_doubt(first)
+    assert all(len(rig.holders(tile.pack)) == 2 for tile in running)
+    assert any(rig.holders(json.loads(held[0][2])["saved"]["manifest"][2])) == bool(late)
     savers[0].clear_away(5, first)
     assert fate != "arrives late" or not swap(*held[0])
     last = 2 if fate == "took effect" else 1

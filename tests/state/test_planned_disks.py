@@ -63,8 +63,8 @@ def job(request, make_rig, monkeypatch):
     for module in packs, memory:  # at this size it would hide any shortfall
         monkeypatch.setattr(module, "KEPT_FREE", 1 << 19)
     needs = memory.MemoryNeeds.of(make_geometry(np.arange(9.0), 20, 64, 64, slices=8), nodes, 1)
-    rows = ROWS // nodes
-    needs = dataclasses.replace(needs, volume=rows * DATA_ROW, solver=rows * STATE_ROW)
+    rows = ROWS // nodes  # which are whole pages
+    needs = dataclasses.replace(needs, rows=0, volume=rows * DATA_ROW, solver=rows * STATE_ROW)
     small_disks.limit(monkeypatch.setattr, rig.folder.parent / "disks", lambda _: needs.saves_disk)
     (job := Job(rig)).new_team()
     assert job.saves()

@@ -102,6 +102,7 @@ class Saving:
         self._tried = max(saved, default=0)
         """The iteration of the last save that was begun."""
         self._furthest_tried = 0
+        self._doubting = threading.Lock()
         self.seconds: list[float] = []
         self._delay = "" if saver.can_save else _ONE_DISK
         self._slow_disks: set[str] = set()
@@ -324,8 +325,7 @@ class Saving:
             return Order.EVERYTHING
         needs_its_start = last and not (self.saved or self.starts_from_zero)
         if urgent or needs_its_start or (self._every and iteration % self._every == 0):
-            if (due := self.wait()) and urgent and self._saver.is_in_doubt:
-                self._clear_away()  # this one may have no second try
+            due = self.wait()
         elif not last and self._expects_a_failure(iteration):
             due = True
         elif self._every:
@@ -534,7 +534,16 @@ class Saving:
         except (OSError, SaveDelayed, RegistryUnavailable, StateLost):
             if self._mesh.rank == 0:
                 self._clear_away()
+                if self._saver.is_in_doubt and self._doubting.acquire(blocking=False):
+                    threading.Thread(target=self._resolve_doubt, name="doubt", daemon=True).start()
             raise
+
+    def _resolve_doubt(self) -> None:
+        """The next save may need that room, and have no second try."""
+        with self._ending_the_epoch():
+            while self._saver.is_in_doubt and not self._mesh.ended.wait(LOOK_SECONDS):
+                self._saver.resolve_doubt(self.manifest)
+        self._doubting.release()
 
     def _complete(
         self, iteration: int, order: Order, staged: list[list[Staged]] | str, meta: bytes

@@ -10,6 +10,7 @@ import numpy as np
 from nearhit.alignment.plan import Plan
 from nearhit.backends.host.arrays import Form, SolveArrays
 from nearhit.backends.host.scratch import SolveScratch
+from nearhit.backends.host.state import declared as declared_state
 from nearhit.checks.geometry.sampling import Sampling, is_arc
 from nearhit.cluster.resources import size_text
 from nearhit.engine.budget import (
@@ -52,6 +53,7 @@ _SLACK = 1.025
 """For what the allocator keeps, and for small arrays that grow with the large ones."""
 _PADDING = 1.1
 """Thin bands on disk are rounded up to whole pages."""
+_STATE_ARRAYS = len(declared_state((1, 1, 1), ""))
 _SHARED_OUT = (
     "rows", "volume", "planes", "solver", "totals", "held", "owed", "trends", "kernels",
     "first_misses", "usual_misses", "fill", "spectra",
@@ -329,17 +331,21 @@ class MemoryNeeds:
     @property
     def one_copy_disk(self) -> int:
         """One copy of the data term and of two generations."""
-        tiles = self.saved + self.solver + self.is_warm * self.volume
-        return self.saves * (tiles + most_parity_bytes(tiles) + KEPT_FREE)
+        return self.saves * (self._in_packs(generations=2) + KEPT_FREE)
 
     @property
     def saves_disk(self) -> int:
         """Its own and a partner's copy. Where a node can be spared, also one of that node's part
         of the last save, and the larger packs of the next."""
-        if self.nodes <= 2:
-            return 2 * self.one_copy_disk
-        more = self.saved + self.is_warm * self.volume + 2 * self.solver // (self.nodes - 1)
-        return 2 * (self.one_copy_disk + self.saves * (more + most_parity_bytes(more)) // 2)
+        more = self._in_packs(1 + 2 / (self.nodes - 1)) if self.nodes > 2 else 0
+        return 2 * (self.one_copy_disk + self.saves * more // 2)
+
+    def _in_packs(self, generations: float) -> int:
+        """With what lasts. Each row of each array ends in a page of its own."""
+        padding = PAGE * self.rows
+        state = self.solver + self.solves * _STATE_ARRAYS * padding
+        tiles = math.ceil((1 + self.is_warm) * (self.volume + padding) + generations * state)
+        return tiles + most_parity_bytes(tiles)
 
     def scratch_disk(self, budget: Budget) -> int:
         if budget.arrays is None:

@@ -70,6 +70,7 @@ _READERS_A_CORE = 2
 _PROMPT_SECONDS = 0.25
 _LOOK_SECONDS = 5.0
 _SETTLING_SECONDS = 1.0
+_PASSING = RegistryUnavailable, OSError, SaveDelayed, StateLost
 
 
 @waits.on(waits.PEER)
@@ -109,6 +110,8 @@ class Saver:
         """That of this epoch's last commit."""
         self._in_doubt: tuple[Saved, Manifest] | None = None
         """A save whose commit failed, but may yet take effect."""
+        self._is_unanswered = False
+        """Whether the last commit waited for the registry in vain."""
         self.on_late_commit: Callable[[Manifest], None] = lambda _: None
         """Is told if it has."""
         self._pieces = 1
@@ -282,6 +285,7 @@ class Saver:
                 self._copies().ensure(damaged, verify=True)
         with self._committing:
             self._reached("commit.started", iteration)
+            self._is_unanswered = False
             try:
                 self._settle()
                 stored = self._store_manifest(manifest)
@@ -290,6 +294,7 @@ class Saver:
                 while not (listed := self._swap(manifest, stored, packs)):
                     self._peers.silent.clear()
             except RegistryUnavailable as error:
+                self._is_unanswered = True
                 raise SaveDelayed(f"the registry doesn't answer: {error}") from None
             self._reached("commit.swapped", iteration)
             with self._waiting("the nodes' disks to delete older saves"):
@@ -344,20 +349,32 @@ class Saver:
                 self._saved, self._committed, self._saves = record.saved, manifest, record.saves
                 self.on_late_commit(manifest)
 
+    def resolve_doubt(self, last: Manifest | None) -> None:
+        """Delete the save that `is_in_doubt`, if the registry rules it out. Others may run."""
+        with suppress(*_PASSING):
+            self._ledger.read()  # so that no commit waits here for a silent one
+            with self._committing:
+                if doubted := self._in_doubt:
+                    self._settle()
+                    packs = self._packs_of(last) if self._saved else []
+                    dead = {contents.pack for contents in _all_packs(*doubted)}
+                    self._collect(doubted[0].iteration + 1, packs, only=dead)
+
     def clear_away(self, before: int, last: Manifest | None) -> None:
         """Leader, while no save is under way: delete all that the `last` save can do without.
 
         That is what earlier epochs have left, this one's saves `before` that iteration, and
         surplus copies.
         """
-        failures = suppress(RegistryUnavailable, OSError, SaveDelayed, StateLost)
-        with self._committing, self._waiting("the nodes' disks to delete failed saves"), failures:
+        waiting = self._waiting("the nodes' disks to delete failed saves")
+        with self._committing, waiting, suppress(*_PASSING):
             self._peers.check_open()
-            with suppress(RegistryUnavailable):
-                self._settle()
+            if not self._is_unanswered:
+                with suppress(RegistryUnavailable):
+                    self._settle()
             packs, doubted = self._packs_of(last) if self._saved else [], self._in_doubt
-            spared = by_pack([*doubted[1].tiles, doubted[0].manifest]) if doubted else []
-            self._collect(before, packs + spared, listed := self._copies(refresh=not doubted))
+            listed = self._copies(refresh=not doubted)
+            self._collect(before, packs + (_all_packs(*doubted) if doubted else []), listed)
             self._shed(packs, listed)
 
     def read_manifest(self, record: JobRecord) -> bytes:
@@ -578,10 +595,14 @@ class Saver:
         return sealed(self._cluster, self._run, Receipt(self._saved, self._saves, findings))
 
     def _collect(
-        self, before: int, packs: list[PackContents], listed: Copies | None = None
+        self,
+        before: int,
+        packs: list[PackContents],
+        listed: Copies | None = None,
+        only: Collection[str] | None = None,
     ) -> None:
         """Send the last save's receipt, and have all but its `packs` deleted that is from an
-        earlier epoch or from `before` that iteration.
+        earlier epoch or from `before` that iteration, or `only` some of that.
 
         The save stands whatever happens here. What is left goes the next time.
         """
@@ -595,6 +616,8 @@ class Saver:
 
         with suppress(OSError, Fenced, SaveDelayed, RegistryUnavailable):
             receipt, unneeded = self._receipt(), (listed or self._copies()).other_packs(keep)
+            if only is not None:
+                unneeded = {id_: [p for p in held if p in only] for id_, held in unneeded.items()}
             order = protocol.Collect(before, unneeded, receipt, spared)
             self._peers.broadcast(order, self._placement.disks)
             self._departed.collect(self._present, collect)
@@ -637,7 +660,7 @@ class Saver:
         manifest = self._committed or manifest
         if not manifest or (saved.epoch, saved.iteration) != (manifest.epoch, manifest.iteration):
             manifest = self._copies().manifest(saved)
-        return by_pack([*manifest.tiles, saved.manifest])
+        return _all_packs(saved, manifest)
 
     def _copies(self, refresh: bool = False, links: bool | None = None) -> Copies:
         """Unless told otherwise, new copies are `links` if those of the last save are."""
@@ -678,6 +701,10 @@ def is_linked(saved: Saved | None, store: PackStore) -> bool:
     if saved and saved.is_linked is None:
         return store.has_links(store.packs())
     return bool(saved and saved.is_linked)
+
+
+def _all_packs(saved: Saved, manifest: Manifest) -> list[PackContents]:
+    return by_pack([*manifest.tiles, saved.manifest])
 
 
 def _last_save(record: JobRecord) -> Saved:
