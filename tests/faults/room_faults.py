@@ -74,7 +74,8 @@ def drain_in_commit(rig, chance, which, count):
     trap = rig.trap("commit.swapping", "stall")
     rig.release(rig.scenario.save_every)
     rig.sprung(trap)
-    packs = {place[0] for place in rig.events("commit")[-1].tiles.values()}
+    commit = rig.events("commit")[-1]
+    packs = {pack for pack, *_ in commit.tiles.values() if f"-{commit.iteration}-" in pack}
     team = [] if rig.scenario.program else rig.team()
     names = max((sorted(rig.holders(pack) - {*team}) for pack in sorted(packs)), key=len)[-count:]
     if len(names) < count:

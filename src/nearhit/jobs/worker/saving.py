@@ -480,18 +480,19 @@ class Saving:
     def _clear_the_way(self) -> None:
         """Collective. A save that is running would wait for the slow node as a partner too."""
         lives = self._mesh.share(self._regrouping and self._regrouping.avoided, list[str])
+        is_cut_short = not self._idle.is_set()
         self._saver.close()
         self.wait_until_idle()
         self._saver.reopen()
         self._mesh.check()
         self._saver.avoid(lives)
-        if self._mesh.rank == 0 and self._retry_after:
-            self._clear_away()
+        if self._mesh.rank == 0 and is_cut_short:  # before its commit, or before its collection
+            self._clear_away(and_surplus=False)
         self._mesh.share(None, None)
 
-    def _clear_away(self) -> None:
+    def _clear_away(self, and_surplus: bool = True) -> None:
         """Leader, while no save is under way."""
-        self._saver.clear_away(self._furthest_tried + 1, self.manifest)
+        self._saver.clear_away(self._furthest_tried + 1, self.manifest, and_surplus)
 
     def make_room(self) -> None:
         """Collective. Leave only the last save on the disks, once a running one has ended."""

@@ -360,11 +360,11 @@ class Saver:
                     dead = {contents.pack for contents in _all_packs(*doubted)}
                     self._collect(doubted[0].iteration + 1, packs, only=dead)
 
-    def clear_away(self, before: int, last: Manifest | None) -> None:
+    def clear_away(self, before: int, last: Manifest | None, and_surplus: bool = True) -> None:
         """Leader, while no save is under way: delete all that the `last` save can do without.
 
-        That is what earlier epochs have left, this one's saves `before` that iteration, and
-        surplus copies.
+        That is what earlier epochs have left, and this one's saves `before` that iteration.
+        Surplus copies take longer, since the others are read through.
         """
         waiting = self._waiting("the nodes' disks to delete failed saves")
         with self._committing, waiting, suppress(*_PASSING):
@@ -375,7 +375,8 @@ class Saver:
             packs, doubted = self._packs_of(last) if self._saved else [], self._in_doubt
             listed = self._copies(refresh=not doubted)
             self._collect(before, packs + (_all_packs(*doubted) if doubted else []), listed)
-            self._shed(packs, listed)
+            if and_surplus:
+                self._shed(packs, listed)
 
     def read_manifest(self, record: JobRecord) -> bytes:
         """As it is stored, for one node to pass to the others' `open_saved`."""
