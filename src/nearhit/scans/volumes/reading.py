@@ -12,10 +12,12 @@ import zstandard
 
 from nearhit import waits
 from nearhit.errors import NearhitError
-from nearhit.scans.frames import Frames, Stack, read_at
+from nearhit.scans.frames import MOST_PIXELS, Frames, Stack, read_at
 from nearhit.scans.volumes import pyramid
 from nearhit.scans.volumes.coding import Coding
 from nearhit.scans.volumes.formats import DATASET, PARAMETERS_FILE, slice_file
+
+_MOST_MOSAIC_PIXELS = 1 << 38
 
 
 @waits.on(waits.VOLUME)
@@ -90,21 +92,53 @@ def open_volume(path: str | Path) -> Volume:
         return volume
 
 
+@waits.on(waits.VOLUME)
+def read_description(path: Path) -> dict[str, Any]:
+    """A volume's `run`, `parameters` and `pixel_size_um`, or nothing if they can't be read.
+
+    It works for one that has lost slices, and for one that a program has open for writing.
+    """
+    import h5py
+
+    with suppress(OSError, ValueError, KeyError, TypeError, NearhitError):
+        if path.is_file():
+            with path.open("rb") as opened, h5py.File(opened, "r") as file:
+                return _described_dataset(file, path)[1]
+        if (path / ".zattrs").is_file():
+            return dict(json.loads((path / ".zattrs").read_bytes())["nearhit"])
+        if (path / PARAMETERS_FILE).is_file():
+            return dict(json.loads((path / PARAMETERS_FILE).read_bytes()))
+    return {}
+
+
 def _open_hdf5(path: Path, files: ExitStack) -> tuple[Stack, dict[str, Any]]:
     from nearhit.scans.read import hdf5
     from nearhit.scans.read.hdf5_stack import Hdf5Stack
 
-    file = files.enter_context(hdf5.open_file(path))
+    dataset, description = _described_dataset(files.enter_context(hdf5.open_file(path)), path)
+    stack = Hdf5Stack(dataset, most_pixels=_most_pixels(description))
+    return stack, description | {"coding": dataset.attrs}
+
+
+def _most_pixels(description: dict[str, Any]) -> int:
+    """In a slice. Any other volume is no wider than a detector."""
+    is_mosaic = "parameters" in description and "mosaic" in description["parameters"]
+    return _MOST_MOSAIC_PIXELS if is_mosaic else MOST_PIXELS
+
+
+def _described_dataset(file: Any, path: Path) -> tuple[Any, dict[str, Any]]:
+    from nearhit.scans.read import hdf5
+
     dataset = hdf5.find(file, DATASET)
     if dataset is None:
         raise NearhitError(f"{path} holds no volume at {DATASET}")
-    description: dict[str, Any] = {"coding": dataset.attrs}
+    description: dict[str, Any] = {}
     if "element_size_um" in dataset.attrs:
         description["pixel_size_um"] = float(np.ravel(dataset.attrs["element_size_um"])[-1])
     if (parameters := hdf5.find(file, "/process/parameters")) is not None:
         description["parameters"] = json.loads(parameters[()])
         description["run"] = parameters.parent.attrs.get("run")
-    return Hdf5Stack(dataset), description
+    return dataset, description
 
 
 def _open_tiff(path: Path) -> tuple[Stack, dict[str, Any]]:
@@ -116,9 +150,10 @@ def _open_tiff(path: Path) -> tuple[Stack, dict[str, Any]]:
     if not slices:
         raise NearhitError(f"{path} holds no TIFF slices")
     described = path / PARAMETERS_FILE
-    stack = tiff.TiffStack(slices, str(path))
     if described.exists():
-        return stack, json.loads(described.read_bytes())
+        description = json.loads(described.read_bytes())
+        return tiff.TiffStack(slices, str(path), most_pixels=_most_pixels(description)), description
+    stack = tiff.TiffStack(slices, str(path))
     with suppress(KeyError, ValueError, TypeError), tifffile.TiffFile(slices[0]) as first:
         labels = first.imagej_metadata or (first.shaped_metadata or [{}])[0]
         return stack, {"coding": json.loads(labels["Info"])["parameters"]}
