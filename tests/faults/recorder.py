@@ -203,6 +203,11 @@ def _(module):
         finally:
             note("commit ended", **self.recorded_as)
 
+    @around(module.Saver, "_shed")
+    def _(shed, self, packs, *more):
+        note("shedding", packs=[contents.pack for contents in packs])
+        shed(self, packs, *more)
+
     @around(module.Saver, "load")
     def _(load, self, manifest, into, *more):
         load(self, manifest, into, *more)
@@ -267,11 +272,11 @@ def _(module):
 @on_import("nearhit.jobs.worker.saving")
 def _(module):
     @around(module.Saving, "decide")
-    def _(decide, self, iteration, *more):
+    def _(decide, self, iteration, *more, **options):
         note("iteration", iteration=iteration, **self._saver.recorded_as)
         reach("iteration", (iteration, self._mesh))
         reach("decide", self)
-        return decide(self, iteration, *more)
+        return decide(self, iteration, *more, **options)
 
     @around(module.Saving, "_in_background")
     def _(start, self, task):
