@@ -20,6 +20,8 @@ release: 0.7.0
 
 A waiting command notices that the job's orders no longer list it, which only a registry from before its submission can cause. It then stores its specification and orders again, and asks all disks for lost runs. A run that another follows gives way whatever its iteration. We first thought of watching the record's version fall, but the workers raise it again between two looks.
 
-**Left.** With no command attached, a restored job keeps the earlier labels until the command is run again.
+**After a retest,** which another model ran: the leader mended only a registry that held an older request, and not one that held none. And a restore that also undid a `--restart` ended the only leader that knew of the request. Now a waiting command follows the request too, and either mends the registry while the run is unfinished.
+
+**Left.** With no command attached, a restored job keeps the earlier labels until the command is run again. A priority goes back to the backup's, which has an expected failure. It would need a date and a keeper, as the length has.
 
 **Test.** `tests/recon/recovery/test_restored_under_a_job.py`.

@@ -30,4 +30,6 @@ It compares every view, and not 32: six spoilt views of 160 would escape a quart
 
 We weighed comparing the pixels that the job stored for its misfit, which show what the old code really read. They cover only 13 views, and include filled gaps and fitted beams, which a screening can't repeat. So the rule is that stored corrections go on preparing the frames that they did, and each new mend hangs on a new field.
 
+The conversion also measures a cached job's shades anew. At first every cached job of 0.6.0 did its iterations again, which would have cost each user with a running job their work. Now it keeps them if today's rule would allow it every form of the cache, since the form that it had is not stored.
+
 The tests are `test_a_job_is_doubted_for_what_only_its_frames_show`, and those on the archives of each release.

@@ -4,12 +4,13 @@ import os
 import signal
 from concurrent.futures import ThreadPoolExecutor
 
+import psutil
 import pytest
 
 import nearhit
 from nearhit.cluster import cluster_folder
 from nearhit.cluster.launch import local
-from nearhit.jobs.records import JobRecords
+from nearhit.jobs.records import AskedLength, JobRecords
 from nearhit.scans.volumes.reading import open_volume
 from nearhit.state.ledger import list_jobs
 from tests.recon.jobs import TILT, reached, start_recon, wait_for
@@ -86,6 +87,31 @@ def test_the_length_that_was_last_asked_for_stands(cluster, solving, gate, monke
             wait_for(lambda: asked.peek() == 300 or running.done(), "the later length")
             assert asked.peek() == 300
     assert running.result().iterations == 300
+
+
+def test_a_waiting_command_mends_the_length_of_a_job_that_no_leader_follows(
+    cluster, solving, gate, monkeypatch
+):
+    monkeypatch.setattr("nearhit.jobs.client.steering._Steering._await_answer", lambda *_: None)
+    followed, follow = [], AskedLength.follow
+    monkeypatch.setattr(AskedLength, "follow", lambda self: followed.append(follow(self)))
+    with gate.shut(5):
+        running, job = solving(iterations=20), reached(cluster, 4)
+        workers = [
+            w for node in cluster.members() for w in psutil.Process(node.pids.agent).children()
+        ]
+        for worker in workers:
+            worker.suspend()
+        try:
+            nearhit.set_job(cluster.spec, job, iterations=30)
+            asked = JobRecords(cluster.registry, job).length(list_jobs(cluster.registry)[job])
+            wait_for(lambda: 30 in followed, "the command")
+            cluster.registry.delete(asked.key)
+            assert wait_for(asked.peek, "the length") == 30
+        finally:
+            for worker in workers:
+                worker.resume()
+    running.result()
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="only the registry has a priority")

@@ -11,12 +11,15 @@ import pytest
 from msgspec.structs import replace
 
 from nearhit.cluster.handle import Cluster
+from nearhit.jobs.records import JobRecords
+from nearhit.lamino.solver.shades import Shades
 from nearhit.recon.command.make_job import make_job
 from nearhit.recon.job.options import Options
 from nearhit.recon.job.spec import FORMAT
 from nearhit.recon.upgrade.convert import converted
 from nearhit.recon.upgrade.formats import read_spec
-from nearhit.recon.upgrade.rescreening import fault_in_its_files
+from nearhit.recon.upgrade.rescreening import Rescreened, rescreened_from_its_files
+from nearhit.recon.worker.kind import Reconstruction
 from nearhit.scans import open_scan
 from nearhit.scans.source import ScanSource
 from nearhit.scans.volumes import staging, writing
@@ -59,7 +62,7 @@ DOUBTS = {  # words of the doubt: the last release, what both jobs have, the fau
 
 
 def no_fault(spec):
-    return ""
+    return Rescreened("")
 
 
 def unscreened_job(scan):
@@ -107,6 +110,37 @@ def test_a_plain_exact_job_goes_on_and_a_cached_one_iterates_again(convert, rele
     assert cached.iterates_again and cached.problem == exact.problem and not cached.doubt
 
 
+@pytest.mark.parametrize(
+    ("release", "shades", "length", "is_redone"),
+    [
+        ("0.6.0", Shades(1, 2), 80, False),
+        ("0.5.0", Shades(1, 2), 80, True),
+        ("0.6.0", Shades(1, 2, sharpest=100), 80, True),
+        ("0.6.0", Shades(1, 2), 800, True),
+    ],
+)
+def test_a_cached_job_of_0_6_0_keeps_its_iterations_if_it_would_be_cached_today(
+    sound, convert, release, shades, length, is_redone
+):
+    fields = msgspec.json.decode(sound) | {"format": FORMAT - 1, "release": release}
+    fields["problem"]["tolerance"] = 0.1
+    stored, record = msgspec.json.encode(fields), JobRecord("job.run")
+    JobRecords(convert.registry, "job").length(record).post(length)
+    seen = Rescreened("", shades)
+    spec = converted(read_spec(stored), stored, convert.registry, record, lambda _: seen)
+    assert spec.iterates_again == is_redone and spec.survey.shades == shades
+
+
+def test_a_short_region_of_0_6_0_cannot_be_lengthened_and_is_doubted_if_it_was(convert):
+    region = {"request.region": [8, 24, 8, 24], "request.may_zoom": True}
+    short = convert("0.6.0", region | {"problem.iterations": 10})
+    assert not short.doubt and Reconstruction(short).most_iterations == 10
+    assert Reconstruction(replace(short, release="0.7.0")).most_iterations > 80
+    JobRecords(convert.registry, "job").length(JobRecord("job.run")).post(90)
+    assert "was lengthened" in convert("0.6.0", region | {"problem.iterations": 10}).doubt
+    assert not convert("0.6.0", region).doubt
+
+
 def test_a_volume_that_a_cached_sweep_had_named_is_replaced_once(convert, tmp_path):
     def write(job, epoch, value):
         volume = replace(job.volumes[0], path=str(tmp_path / "v.h5"), shape=(1, 2, 2), slab=None)
@@ -141,10 +175,14 @@ def test_a_job_is_doubted_for_what_only_its_frames_show(scan, tmp_path, spoil, w
     fields = msgspec.json.decode(unscreened_job(path)) | {"format": 4, "release": "0.3.0"}
     stored = msgspec.json.encode(fields)
     registry = Cluster.open(tmp_path / "cluster", create=True).registry
-    spec = converted(read_spec(stored), stored, registry, JobRecord("job.run"), fault_in_its_files)
+    spec = converted(
+        read_spec(stored), stored, registry, JobRecord("job.run"), rescreened_from_its_files
+    )
     assert why in spec.doubt and bool(spec.doubt) == bool(why) and not spec.notices
     os.remove(path)
-    spec = converted(read_spec(stored), stored, registry, JobRecord("job.run"), fault_in_its_files)
+    spec = converted(
+        read_spec(stored), stored, registry, JobRecord("job.run"), rescreened_from_its_files
+    )
     assert not spec.doubt and "without its scan" in spec.notices[0]
 
 

@@ -53,7 +53,7 @@ CASES = {
     "phase": (f"phase.h5 {PHASE}", ["phase-whole.h5"]),
 }
 """Each job's command, and the exact volumes that 0.6.0 gave for it."""
-MOST_EXACT_DISTANCE = 1e-4
+MOST_EXACT_DISTANCE, MOST_CACHED_DISTANCE = 1e-4, 0.01
 
 
 @pytest.fixture(autouse=True)
@@ -80,11 +80,12 @@ def resumed(line):
 def check_resumes(line, wanted, resumed_from=SAVED_ITERATION):
     report = resumed(line)
     assert set(report["resumed_from"]) == {resumed_from}
-    is_cached = "--cache on" in line  # its iterations are done again
-    assert report["discarded"] == resumed_from * is_cached
-    assert is_cached == any("began this job" in notice for notice in report["notices"])
+    is_redone = "--tv-weight" in line  # at which not every form of the cache is safe
+    assert report["discarded"] == resumed_from * is_redone
+    assert is_redone == any("began this job" in notice for notice in report["notices"])
+    most = MOST_CACHED_DISTANCE if "--cache on" in line and not is_redone else MOST_EXACT_DISTANCE
     for ours, theirs in zip(report["volumes"], wanted, strict=True):
-        assert distance(read(ours), read(theirs)) < MOST_EXACT_DISTANCE
+        assert distance(read(ours), read(theirs)) < most
 
 
 @pytest.mark.parametrize("case", CASES)

@@ -36,7 +36,7 @@ from nearhit.recon.queue.capacity import fits, team_for
 from nearhit.recon.queue.drafts import abandon_drafts, moved_along
 from nearhit.recon.upgrade import formats
 from nearhit.recon.upgrade.convert import converted
-from nearhit.recon.upgrade.rescreening import fault_in_its_files
+from nearhit.recon.upgrade.rescreening import rescreened_from_its_files
 from nearhit.scans.corrections import Corrections
 from nearhit.scans.volumes import staging
 from nearhit.scans.volumes.spec import Present
@@ -226,7 +226,9 @@ def _finish(
         for volume, (path, kind) in zip(stored.volumes, identity.outputs(options), strict=True)
     )
     encoded = Ledger(cluster.registry, job).spec(record)
-    spec = converted(stored, encoded, cluster.registry, record, fault_in_its_files, has_files=False)
+    spec = converted(
+        stored, encoded, cluster.registry, record, rescreened_from_its_files, has_files=False
+    )
     collector = Collector(job, spec, places)
     found = Found(job, replace(spec, volumes=places), disks, record, Step.RESUME, [])
     run = _Collect(cluster, found, options, spec, orders, collector)

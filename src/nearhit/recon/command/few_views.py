@@ -5,16 +5,14 @@ from concurrent.futures import ThreadPoolExecutor
 from functools import partial
 from typing import NamedTuple
 
-import numpy as np
-
 from nearhit.checks.declared_fringes import ask_about_fringes, check_declared_fringes, declared_area
 from nearhit.checks.fringes import check_fringes, excess_light
 from nearhit.lamino.solver.crossings import with_crossings
-from nearhit.lamino.solver.survey import Survey, survey, views_to_survey
+from nearhit.lamino.solver.survey import Survey, survey
+from nearhit.recon.job.surveyed_views import few_views
 from nearhit.recon.job.synthetic import is_plain_absorption
 from nearhit.recon.start.gaps import wide_share
 from nearhit.scans.frame_noise import compare_alike, frame_noise, most_noise, two_flats
-from nearhit.scans.frames import in_threads
 from nearhit.scans.prepare.noise_spread import noise_spread
 from nearhit.scans.prepare.preparer import Preparer
 from nearhit.scans.scan import Scan
@@ -71,14 +69,3 @@ def fringe_light(scan: Scan, preparer: Preparer, tilt: float) -> float:
         return 0.0
     view = partial(preparer.view, scan, chain=Chain())  # the flats' pattern must stay in place
     return excess_light(view, scan.angles, math.radians(tilt))
-
-
-def few_views(scan: Scan, preparer: Preparer) -> np.ndarray:
-    chosen = views_to_survey(scan.angles)
-    sample = np.empty((len(chosen), scan.height, scan.width), np.float32)
-
-    def read(index: int) -> None:
-        sample[chosen.index(index)] = preparer.view(scan, index)
-
-    in_threads(read, chosen, max(preparer.raw_pixels, sample[0].size))
-    return sample

@@ -18,7 +18,7 @@ from nearhit.jobs.home import is_a_copy
 from nearhit.jobs.queue import endings
 from nearhit.jobs.queue.admission import OutputTaken, Queue, Ticket
 from nearhit.jobs.queue.room import check_copies
-from nearhit.jobs.records import JobRecords, Orders, Settings, Watcher
+from nearhit.jobs.records import AskedLength, JobRecords, Orders, Settings, Watcher
 from nearhit.questions import together
 from nearhit.recon.command import conflicts
 from nearhit.recon.command.finding import Found, check_parts_in_reach
@@ -60,6 +60,8 @@ class Run:
         self._most_nodes = min(options.nodes or most, most)
         self._run, self._has_prepared = "", False
         self._stranded = found.stranded
+        self._lengths: dict[str, AskedLength] = {}
+        """By run. They mend a restored registry, also if that has cost the run its leader."""
         self._late, self._late_asked_at = late, awake()
         self.on_other_run: Callable[[], None] = lambda: None
         """Called once the job has gone over to a lost run, and `spec` is that run's."""
@@ -214,6 +216,7 @@ class Run:
             if record.status == "running" and self._watch.is_forgotten():
                 self._submit_again(record)
             self._ask_late_disks(record)
+            self._lengths.setdefault(record.run, self._job_records.length(record)).follow()
 
     def _submit_again(self, record: JobRecord) -> None:
         """A restored registry has an earlier command's specification, and perhaps its run."""

@@ -141,7 +141,7 @@ class Asked:
         self.job = job_id(identity, options)
         """The id of a new job."""
         self._differences: dict[str, str | None] = {}
-        self._misread: dict[str, str] = {}
+        self._rescreened: dict[str, rescreening.Rescreened] = {}
 
     def find(self, records: dict[str, JobRecord]) -> str:
         """The id of the stored job that is this one, or else the id for a new job."""
@@ -182,10 +182,10 @@ class Asked:
         is_dated = record.status != "done" or _DATES in spec.volumes[0].parameters
         return self.placed(spec, job, is_dated)
 
-    def _rescreen(self, run: str, spec: JobSpec) -> str:
-        if run not in self._misread:
-            self._misread[run] = rescreening.fault_in(self.scan, spec)
-        return self._misread[run]
+    def _rescreen(self, run: str, spec: JobSpec) -> rescreening.Rescreened:
+        if run not in self._rescreened:
+            self._rescreened[run] = rescreening.rescreened(self.scan, spec)
+        return self._rescreened[run]
 
     def placed(self, spec: JobSpec, job: str, is_dated: bool = True) -> JobSpec:
         """With all that a later command may change: the files' places, storage and pixel size."""

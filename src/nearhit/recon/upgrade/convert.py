@@ -9,6 +9,7 @@ from nearhit.cluster.registry.base import Registry
 from nearhit.recon.job.findings import prepared_job
 from nearhit.recon.job.spec import FORMAT, JobSpec
 from nearhit.recon.upgrade.faults import FAULTS, Remedy
+from nearhit.recon.upgrade.rescreening import Rescreened
 from nearhit.recon.upgrade.stored import StoredJob
 from nearhit.scans.volumes.spec import ITERATED_AGAIN
 from nearhit.state.ledger import finding_key
@@ -31,21 +32,24 @@ def converted(
     stored: bytes,
     registry: Registry,
     record: JobRecord,
-    rescreen: Callable[[JobSpec], str | None],
+    rescreen: Callable[[JobSpec], Rescreened | None],
     has_files: bool = True,
 ) -> JobSpec:
     """`spec`, which was read from `stored`, in today's format and with its faults' remedies.
 
-    `rescreen` gives what its scan shows to be wrong, or None without the scan. A collect lacks the
+    `rescreen` gives what its scan shows today, or None without the scan. A collect lacks the
     job's files. A finished job's volumes have their names, so it gets notices.
     """
     if (fields := msgspec.json.decode(stored))["format"] == FORMAT:
         return spec
-    job = StoredJob(prepared_job(registry, spec, record), fields, registry, record.run)
-    misread = rescreen(spec)
-    found = _faults(job, misread or "", has_files, is_finished=record.status == "done")
+    misread, shades = (seen := rescreen(spec)) or Rescreened("")
+    if shades:
+        spec = replace(spec, survey=replace(spec.survey, shades=shades))
+    prepared = prepared_job(registry, spec, record)
+    job = StoredJob(prepared, fields, registry, record, is_measured_anew=bool(shades))
+    found = _faults(job, misread, has_files, is_finished=record.status == "done")
     began, notices = f"nearhit {spec.release} began this job", list(spec.notices)
-    if misread is None:
+    if seen is None:
         notices.append(f"{began}, and without its scan it can't be checked for all known faults")
     if told := found[Remedy.TELL]:
         notices.append(f"{began}, and {'; and '.join(told)}. Solving it afresh avoids that")

@@ -12,7 +12,8 @@ from typing import NamedTuple
 
 import numpy as np
 
-from nearhit.recon.upgrade.stored import StoredJob
+from nearhit.recon.job.spec import JobSpec
+from nearhit.recon.upgrade.stored import StoredJob, release_of
 
 
 class Remedy(Enum):
@@ -108,6 +109,17 @@ def _guessed_its_beam(job: StoredJob) -> bool:
     """An empty finding says that the nodes found it steady. Without one, they had yet to look."""
     may_fit = job.geometry.wide and job.field("source.mends.level_views")
     return bool(may_fit and not job.field("source.beam") and job.finding("beam") != "")
+
+
+def _had_an_unsafe_cache(job: StoredJob) -> bool:
+    is_sound = job.release >= (0, 6) and job.suits_any_cache
+    return job.spec.problem.tolerance is not None and not is_sound
+
+
+def has_hasty_surroundings(spec: JobSpec) -> bool:
+    """Whether those of its region were solved only as far as the region was to be."""
+    is_old = release_of(spec) <= (0, 6)
+    return bool(is_old and spec.approximated and not spec.initial and spec.problem.iterations < 80)
 
 
 FAULTS = (
@@ -211,6 +223,18 @@ FAULTS = (
         (0, 6),
         Remedy.ITERATE_AGAIN,
         "its cache could change faint features",
-        lambda job: job.spec.problem.tolerance is not None,
+        _had_an_unsafe_cache,
+    ),
+    Fault(
+        (0, 6),
+        Remedy.DOUBT,
+        "its region was lengthened, but not the solve of its surroundings",
+        lambda job: has_hasty_surroundings(job.spec) and job.length > job.spec.problem.iterations,
+    ),
+    Fault(
+        (0, 6),
+        Remedy.TELL,
+        "its region's surroundings were solved too briefly for it to be lengthened",
+        lambda job: has_hasty_surroundings(job.spec) and job.length <= job.spec.problem.iterations,
     ),
 )

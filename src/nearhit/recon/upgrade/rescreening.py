@@ -5,6 +5,7 @@ preparing the frames that they did.
 """
 
 from contextlib import suppress
+from typing import NamedTuple
 
 import numpy as np
 from msgspec.structs import replace
@@ -12,9 +13,11 @@ from msgspec.structs import replace
 from nearhit.checks.instrument import corrected
 from nearhit.cluster.resources import machine_cores
 from nearhit.errors import NearhitError
+from nearhit.lamino.solver.shades import Shades, measure_shades
 from nearhit.parallel import parallel_map
 from nearhit.recon.job.scan_stamp import ScanStamp
 from nearhit.recon.job.spec import JobSpec
+from nearhit.recon.job.surveyed_views import few_views
 from nearhit.recon.job.synthetic import open_any
 from nearhit.scans.corrections import Corrections, numbered
 from nearhit.scans.log_bias import without_log_bias
@@ -26,22 +29,32 @@ _MATERIAL_SHARE = 0.01
 lacks, from which the volumes may differ by the 1% that is allowed."""
 
 
-def fault_in(scan: Scan, spec: JobSpec) -> str:
+class Rescreened(NamedTuple):
+    fault: str
     """What today's screening holds against the job, in words for the user. Empty if nothing."""
-    asked = spec.request
+    shades: Shades | None = None
+    """Of a cached job's frames, as they are measured today."""
+
+
+def rescreened(scan: Scan, spec: JobSpec) -> Rescreened:
+    asked, theirs = spec.request, scan.with_corrections(spec.source.corrections or Corrections())
     try:
         ours = corrected(scan, asked.checks, aligns=asked.aligns, tilt=asked.tilt)
-        ours = without_log_bias(ours)
-        return _difference(scan.with_corrections(spec.source.corrections or Corrections()), ours)
+        fault = _difference(theirs, without_log_bias(ours))
     except NearhitError as refusal:
-        return f"a new job would stop: {refusal}"
+        return Rescreened(f"a new job would stop: {refusal}")
+    if spec.problem.tolerance is None:
+        return Rescreened(fault)
+    preparer = Preparer(theirs.source, theirs.references())
+    views = few_views(theirs, preparer)
+    return Rescreened(fault, measure_shades(views, preparer.chain.phase_length))
 
 
-def fault_in_its_files(spec: JobSpec) -> str | None:
+def rescreened_from_its_files(spec: JobSpec) -> Rescreened | None:
     """The same for a command that was given no scan. None if the job's is gone or has changed."""
     with suppress(NearhitError), open_any(replace(spec.source, corrections=None)) as scan:
         if ScanStamp(scan).text == spec.scan_stamp:
-            return fault_in(scan, spec)
+            return rescreened(scan, spec)
     return None
 
 

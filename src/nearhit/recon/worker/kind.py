@@ -15,6 +15,7 @@ from nearhit.recon.job.spec import FORMAT, JobSpec
 from nearhit.recon.queue import drafts, lost_finish, lost_runs
 from nearhit.recon.queue.capacity import JobSizing
 from nearhit.recon.upgrade import formats
+from nearhit.recon.upgrade.faults import has_hasty_surroundings
 from nearhit.state.records import JobRecord
 from nearhit.state.saves.recall import Recall
 
@@ -23,7 +24,8 @@ class Reconstruction(Job):
     def __init__(self, spec: JobSpec) -> None:
         self.spec, self.iterations, self.most_nodes = spec, spec.problem.iterations, spec.most_nodes
         self.outputs, self.home = tuple(volume.path for volume in spec.volumes), spec.home
-        self.most_iterations = 0 if spec.problem.direct else MOST_ITERATIONS
+        most = self.iterations if has_hasty_surroundings(spec) else MOST_ITERATIONS
+        self.most_iterations = 0 if spec.problem.direct else most
         self.closing_iterations = 1 if spec.problem.tolerance is None else CLOSING_ITERATIONS
         self.remade = () if spec.request.region and spec.request.may_zoom else (DATA_TERM, START)
 
