@@ -133,3 +133,14 @@ def test_a_doubtful_volume_replaces_only_its_own_jobs_that_was_there(spec):
     writing.finish(early, is_doubtful=True)
     writing.finish(solved(overwriting(spec), "a.3", 4), is_doubtful=True)
     assert [value(f"{spec.path}.doubtful{end}") for end in ("", "-2", "-3")] == [1, 4, 2]
+
+
+@pytest.mark.parametrize("closed", ["folder", "volume"])
+def test_a_user_who_could_not_rename_the_volume_is_told_before_the_solve(
+    spec, monkeypatch, tmp_path, closed
+):
+    write_volume(spec, ROWS)
+    shut = tmp_path if closed == "folder" else Path(spec.path)
+    monkeypatch.setattr(os, "access", lambda path, _: path != shut)
+    with pytest.raises(staging.WriteForbidden, match="this user may not"):
+        staging.check(overwriting(spec))

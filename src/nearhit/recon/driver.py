@@ -31,7 +31,7 @@ from nearhit.recon.command.serving import Relay, ServedScan
 from nearhit.recon.job.initial import given_initial
 from nearhit.recon.job.options import Options
 from nearhit.recon.job.prepared import PreparedJob
-from nearhit.recon.job.run_report import RunReport
+from nearhit.recon.job.run_report import RunReport, report_in
 from nearhit.recon.job.scan_stamp import ScanStamp
 from nearhit.recon.job.spec import JobSpec
 from nearhit.recon.job.synthetic import open_any
@@ -190,6 +190,12 @@ def _notices(spec: JobSpec, options: Options) -> list[str]:
 
 
 def _write_report(path: Path, report: RunReport) -> None:
+    """One that has lost its figures doesn't replace the one that has them."""
+    full = None if report.nodes else report_in(path)
+    if full and (full.job, full.volumes, full.parameters) == (
+        report.job, report.volumes, report.parameters
+    ):  # fmt: skip
+        return
     try:
         content = msgspec.json.format(msgspec.json.encode(report))
         outputs.write(path, content, "report", "--report")

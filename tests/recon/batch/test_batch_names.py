@@ -83,3 +83,19 @@ def test_a_name_of_0_4_0_follows_its_scan_but_goes_to_no_other(tmp_path):
     as_in_0_4_0(old / "out")
     old.rename(new)
     assert names(new, put(old / "raw/s.h5", "3"), "raw/t.h5") == ["raw_s", "t"]
+
+
+def test_a_scan_that_was_moved_keeps_its_name_and_a_copy_gets_its_own(tmp_path):
+    assert names(tmp_path, put(tmp_path / "raw/s.h5", "1"), put(tmp_path / "raw/t.h5", "2")) == [
+        "s",
+        "t",
+    ]
+    assert names(tmp_path, put(tmp_path / "copy/t.h5", "2")) == ["copy_t"]
+    (tmp_path / "raw").rename(tmp_path / "archive")
+    put(tmp_path / "archive/t.h5", "3")
+    put(tmp_path / "again/s.h5", "1")
+    assert names(tmp_path, "archive/s.h5", "archive/t.h5", "again/s.h5") == [
+        "s",
+        "archive_t",
+        "again_s",
+    ]

@@ -6,8 +6,6 @@ from importlib.metadata import version
 from pathlib import Path
 from typing import NamedTuple
 
-import msgspec
-
 from nearhit.cluster.cluster_folder import holds_cluster
 from nearhit.cluster.handle import Cluster
 from nearhit.errors import NearhitError
@@ -23,7 +21,7 @@ from nearhit.recon.command.same_request import has_length_of, is_made_from, is_v
 from nearhit.recon.job.identity import identity_of, outputs, request_digest
 from nearhit.recon.job.initial import given_initial
 from nearhit.recon.job.options import Options
-from nearhit.recon.job.run_report import DoubtfulVolume, RunReport
+from nearhit.recon.job.run_report import DoubtfulVolume, RunReport, report_in
 from nearhit.recon.job.spec import Identity, Initial
 from nearhit.recon.job.synthetic import open_any
 from nearhit.scans.scan import Scan
@@ -135,14 +133,8 @@ def has_made(source: ScanSource, options: Options) -> bool:
 
 def report_file(volumes: list[str], options: Options) -> Companion:
     return Companion(
-        options, volumes, ".json", lambda path: (_report_in(path) or RunReport()).volumes
+        options, volumes, ".json", lambda path: (report_in(path) or RunReport()).volumes
     )
-
-
-def _report_in(path: Path) -> RunReport | None:
-    with suppress(OSError, ValueError, msgspec.DecodeError):
-        return msgspec.json.decode(path.read_bytes(), type=RunReport)
-    return None
 
 
 def _volumes(spec: VolumeSpec) -> list[_Volume]:
@@ -174,7 +166,7 @@ def _has_steps_left(cluster: Cluster, volume: _Volume) -> bool:
 
 def _outcome(source: ScanSource, options: Options, volumes: list[_Volume]) -> Outcome:
     outcome = Outcome(source.path, "skipped", [volume.path for volume in volumes])
-    report = _report_in(report_file(outcome.volumes, options).path())
+    report = report_in(report_file(outcome.volumes, options).path())
     outcome.report = report if report and report.job == volumes[0].job else None
     if doubted := [volume.path for volume in volumes if volume.is_doubtful]:
         outcome.state, outcome.problem = "doubtful", f"an earlier run doubted {doubted[0]}"

@@ -93,15 +93,17 @@ class OutputFolder:
 
     def _choose_names(self, scans: dict[Path, Owner], owners: dict[str, Owner]) -> dict[Path, str]:
         names: dict[Path, str] = {}
-        for way in ("absolute", "relative"), ("relative",), ("absolute",):
+        for way in ("absolute", "relative"), ("relative",), ("absolute",), ("sample",):
             given, place = set(names.values()), attrgetter(*way)
             free = defaultdict(list)
             for name in (name for name in owners if name not in given):
                 free[place(owners[name])].append(name)
             for scan, now in scans.items():
                 for name in free[place(now)]:
-                    if scan not in names and self._is_owner(name, owners[name], now):
+                    is_free = scan not in names and name not in given
+                    if is_free and self._is_owner(name, owners[name], now):
                         names[scan] = name
+                        given.add(name)
         # Some file systems ignore case. A name that would suit several scans goes to none.
         taken = {name.casefold() for name in owners}
         wanted = {scan: _names_for(scan) for scan in scans if scan not in names}
@@ -114,6 +116,8 @@ class OutputFolder:
         return names
 
     def _is_owner(self, name: str, recorded: Owner, now: Owner) -> bool:
+        if recorded.absolute != now.absolute and recorded.relative != now.relative:
+            return recorded.has_moved_to(now, self.path)
         if recorded.is_now(now, self.path):
             return True
         return not recorded.sample and self._was_made_from(name, Path(now.absolute))

@@ -35,6 +35,13 @@ class Owner(msgspec.Struct, frozen=True):
         found = map(_sample, (Path(self.absolute), folder / self.relative))
         return set(found) <= {"", scan.sample}
 
+    def has_moved_to(self, scan: "Owner", folder: Path) -> bool:
+        """Whether this is the `scan`, which has neither path. A copy is a scan of its own."""
+        is_alike = Path(self.absolute).name == Path(scan.absolute).name and bool(self.sample)
+        if not (is_alike and self.sample == scan.sample):
+            return False
+        return self.sample not in map(_sample, (Path(self.absolute), folder / self.relative))
+
 
 def _sample(scan: Path) -> str:
     """Empty if the scan can't be read."""

@@ -2,6 +2,7 @@
 
 Volumes in several formats, a sweep's and a doubtful one all lead to the same `NAME.ENDING`. If that
 describes a volume that stays, the new file takes its own volume's whole name: `NAME.zarr.ENDING`.
+That of a volume in parts is `NAME.h5@JOB`.
 """
 
 import os
@@ -14,6 +15,8 @@ from pathlib import Path
 from nearhit import waits
 from nearhit.recon.job.options import Options
 from nearhit.scans.volumes.spec import bare_name, is_doubtful_name
+
+_ON_NODES = re.compile(r"@[0-9a-f]{16}$")
 
 
 @waits.on(waits.VOLUME)
@@ -32,8 +35,9 @@ class Companion:
         described_in: Callable[[Path], list[str] | None],
         given: str | None = None,
     ) -> None:
-        paths = options.outputs if options.out_on_nodes else map(Path, volumes)
-        self.volumes = [path.name for path in paths]
+        self.volumes = [Path(volume).name for volume in volumes]
+        if options.out_on_nodes:  # each job's parts lie in a folder that has its id
+            self.volumes = [f"{out.name}@{Path(volumes[0]).parent.name}" for out in options.outputs]
         self._folder, self._name = options.outputs[0].parent, bare_name(Path(options.out))
         self._ending, self._described_in = ending, described_in
         self._given = given and os.path.realpath(given)
@@ -63,7 +67,10 @@ class Companion:
 
     def _other_owners(self, path: Path) -> list[str]:
         others = (name for name in self._described(path) if name not in self.volumes)
-        return [name for name in others if os.path.lexists(self._folder / name)]
+        return [name for name in others if self._may_exist(name)]
+
+    def _may_exist(self, name: str) -> bool:
+        return bool(_ON_NODES.search(name)) or os.path.lexists(self._folder / name)
 
     def _described(self, path: Path) -> list[str]:
         if not os.path.isfile(path):

@@ -22,7 +22,7 @@ from nearhit.recon.queue.lost_finish import note_if_finished
 from nearhit.recon.queue.lost_runs import saved_spec
 from nearhit.recon.upgrade import formats
 from nearhit.scans.volumes import staging
-from nearhit.scans.volumes.spec import VolumeSpec
+from nearhit.scans.volumes.spec import STORAGE, VolumeSpec
 from nearhit.scans.volumes.target import is_whole as is_whole_volume
 from nearhit.state.errors import UnknownJob
 from nearhit.state.ledger import Ledger, list_jobs
@@ -119,13 +119,19 @@ def _report_of(found: Found, job_records: JobRecords) -> RunReport | None:
     if report:
         report.volumes = list(map(found.disks.locate, report.volumes))
         report.doubts = {found.disks.locate(part): why for part, why in report.doubts.items()}
-        if found.disks.missing_parts(report.volumes):
+        if found.disks.missing_parts(report.volumes) or not are_stored_as_asked(report, spec):
             return None
         if not spec.volumes[0].overwrite:
             check_parts_in_reach(found.job, found.disks, report)
         elif _out_of_reach(found.disks, report):
             return None
     return report
+
+
+def are_stored_as_asked(report: RunReport, spec: JobSpec) -> bool:
+    """A command may have asked for another type or pixel size just as the parts were named."""
+    made, asked = report.parameters, spec.volumes[0].parameters
+    return all(made.get(name) == asked.get(name) for name in ("pixel_size", *STORAGE))
 
 
 def check_parts_in_reach(job: str, disks: Recall, report: RunReport) -> None:

@@ -21,7 +21,7 @@ from nearhit.jobs.queue.room import check_copies
 from nearhit.jobs.records import JobRecords, Orders, Settings, Watcher
 from nearhit.questions import together
 from nearhit.recon.command import conflicts
-from nearhit.recon.command.finding import Found, check_parts_in_reach
+from nearhit.recon.command.finding import Found, are_stored_as_asked, check_parts_in_reach
 from nearhit.recon.command.late_disks import LateDisks
 from nearhit.recon.command.serving import Relay
 from nearhit.recon.job.findings import Alias, Findings, prepared_job
@@ -300,6 +300,11 @@ class Run:
                     "deleted since. Run the command again to make the volume anew"
                 )
             check_parts_in_reach(self.job, disks, report)
+            if not are_stored_as_asked(report, self.spec):
+                raise NearhitError(
+                    f"job {self.job} has finished, but with another command's --dtype, --compress "
+                    "or --pixel-size. Run this one again with --overwrite"
+                )
 
     def _record_done(self, report: RunReport, epoch: int) -> None:
         """For a leader that could not write to the registry, most likely on a full disk.

@@ -4,9 +4,12 @@ Before an epoch writes drafts on a node, it leaves a note of them in the node's 
 when every node has its drafts whole does each note them as whole, and give them their names. The
 job is recorded as done after that, so a finished part always has such a note. The node's agent
 compares the notes with the job's record, also after it has been down or has hung.
+
+An earlier run's part is only moved aside by then, since other nodes may never name theirs.
 """
 
 import fcntl
+import glob
 import re
 import time
 from collections.abc import Iterator, Set
@@ -31,6 +34,7 @@ from nearhit.state.ledger import Ledger, job_of, may_delete_drafts, may_delete_p
 from nearhit.state.records import JobRecord
 
 LOCK_SECONDS = 60.0
+_REPLACED = ".replaced-by-"
 
 
 class _Note(msgspec.Struct, frozen=True):
@@ -114,7 +118,12 @@ class Parts:
         """For the block in which this epoch's drafts take these names."""
         with self._locked():
             path, note = self._notes / f"{run}.{epoch}.json", _Note(run, epoch, names)
+            notes = self._read().values()
+            own = {name for each in notes if each.run == run for name in each.names}
             create_once(path, msgspec.json.encode(note))
+            for name in {name for each in notes for name in each.names}.intersection(names) - own:
+                with suppress(FileNotFoundError):
+                    (self.folder(job_of(run)) / name).rename(self._aside(name, run))
             yield
             with suppress(OSError):  # only a restored registry needs it
                 labelled = replace(note, rows=rows, pixel_size=pixel_size, iterations=iterations)
@@ -162,6 +171,23 @@ class Parts:
                 self._judged.add(path)
                 if record and record.status == "done":
                     self._note_done(path, note, record)
+                elif record and record.discarded and record.run == note.run:
+                    self._put_back(path)
+
+    def _aside(self, name: str, run: str) -> Path:
+        """Where an earlier part waits while this run is unfinished."""
+        return self.folder(job_of(run)) / f".{name}{_REPLACED}{run}"
+
+    def _put_back(self, path: Path) -> None:
+        """The earlier parts whose names a cancelled run had taken."""
+        with self._locked():
+            if not (note := self._read().get(path)) or note.kept:
+                return
+            for name in note.names:
+                if (aside := self._aside(name, note.run)).exists():
+                    draft_files.delete(aside.parent, part := aside.with_name(name))
+                    aside.rename(part)
+                    sync_folder(aside.parent)
 
     def _note_done(self, path: Path, note: _Note, record: JobRecord) -> None:
         if (note.run, note.epoch) == (record.run, record.epoch) and not note.was_done:
@@ -185,6 +211,9 @@ class Parts:
             abandon_all(self.folder(job), note.run)
         for name in set(note.names).difference(spared, *(other.names for other in others)):
             draft_files.delete(self.folder(job), self.folder(job) / name)
+        for name in set(note.names) - spared:
+            for aside in self.folder(job).glob(f".{glob.escape(name)}{_REPLACED}*"):
+                draft_files.delete(aside.parent, aside)
         if spared:
             return
         if not others:

@@ -11,6 +11,7 @@ import msgspec
 
 from nearhit import waits
 from nearhit.cluster.membership.member import Member
+from nearhit.cluster.registry.base import RegistryUnavailable
 from nearhit.errors import NearhitError
 from nearhit.jobs.messages import Ping
 from nearhit.jobs.records import JobRecords, Orders
@@ -89,6 +90,12 @@ class Files(Link):
         self.follow()
         return self._latest[1].volumes != spec.volumes
 
+    def is_superseded(self, spec: JobSpec) -> bool:
+        """Any worker's: the same, by the registry alone. That command deletes the drafts."""
+        with suppress(RegistryUnavailable):
+            return self._stored_spec().volumes != spec.volumes
+        return False
+
     def latest_spec(self) -> JobSpec:
         """Collective. The job as the latest command stored it. Works without the registry."""
         if self._mesh.rank == 0 and not self.registry_is_down:
@@ -128,6 +135,7 @@ class Files(Link):
         """The run's folder here may be an earlier command's, and the present one elsewhere."""
         if self._sees(draft):
             with suppress(WriteForbidden):
+                staging.check_rights(draft.spec)  # the command couldn't publish this user's draft
                 is_due = staging.begin(draft, wanted)
                 if not (is_due and self._commands_lack(draft)):
                     return [] if is_due else None
@@ -160,6 +168,8 @@ class Files(Link):
         is_here = _is_begun_here(draft) or staging.is_published(draft.spec, draft.run)
         if is_here and self._sees(draft):
             with suppress(WriteForbidden):
+                if not staging.is_published(draft.spec, draft.run):
+                    staging.check_rights(draft.spec)
                 return writing.finish(draft, is_doubtful)
         return self.commands.ask(asked.Finish(draft, is_doubtful)).content.decode()
 

@@ -2,6 +2,11 @@
 
 # ruff: noqa: RUF012 (msgspec copies an empty default for each instance)
 
+from contextlib import suppress
+from pathlib import Path
+
+import msgspec
+
 from nearhit.engine.tally import Tally
 from nearhit.errors import NearhitError
 from nearhit.jobs.team import Recovery
@@ -75,3 +80,9 @@ class DoubtfulVolume(NearhitError):
             + f": {reason}"
             for reason, (first, *others) in by_reason.items()
         )
+
+
+def report_in(path: Path) -> RunReport | None:
+    with suppress(OSError, ValueError, msgspec.DecodeError):
+        return msgspec.json.decode(path.read_bytes(), type=RunReport) if path.is_file() else None
+    return None

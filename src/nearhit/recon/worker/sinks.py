@@ -4,7 +4,7 @@ import math
 import os
 from abc import ABC, abstractmethod
 from collections.abc import Callable, Iterator, Sequence
-from contextlib import contextmanager, suppress
+from contextlib import contextmanager
 from functools import partial
 from pathlib import Path
 from typing import Any
@@ -33,7 +33,7 @@ from nearhit.scans.volumes import staging, writing
 from nearhit.scans.volumes.coding import Coding
 from nearhit.scans.volumes.spec import VolumeSpec, doubtful_name, is_doubtful_name, tagged
 from nearhit.scans.volumes.staging import Draft
-from nearhit.scans.volumes.target import check_replaceable
+from nearhit.scans.volumes.target import Origin, check_replaceable
 from nearhit.spans import length
 from nearhit.state.errors import DiskFailed
 from nearhit.state.ledger import job_of
@@ -103,6 +103,8 @@ class Sink(ABC):
 class FileSink(Sink):
     """Each node writes its rows into the files, or sends them to a command that does."""
 
+    _superseded: tuple[VolumeSpec, ...] = ()
+
     def write(self, prepared: PreparedJob, measure: Measure) -> Doubts | None:
         """Writing waits for disks and measuring for the network, so they overlap if they fit."""
         drafts, mine = self._drafts(prepared), self._rows(prepared)
@@ -112,13 +114,21 @@ class FileSink(Sink):
 
         def write() -> Doubts | None:
             volumes = zip(mine, drafts, wanted, begun, strict=True)
-            with suppress(CommandGone):
+            try:
                 for rows, draft, volume, committed in volumes:
                     if committed is not None and length(rows.place):
                         first = rows.place.start
                         self._files.write(draft, partial(rows.write, volume, first, committed))
-                return {}
-            return None
+            except CommandGone:
+                return None
+            except NearhitError:
+                is_first = self._superseded != prepared.spec.volumes  # or the job could loop
+                if not (is_first and self._files.is_superseded(prepared.spec)):
+                    raise
+                self._mesh.check()
+                self._superseded = prepared.spec.volumes
+                return None
+            return {}
 
         steps: list[Callable[[], Any]] = [measure, write]
         is_roomy = self._node.memory is None and self._backend.store.budget.window is None
@@ -172,7 +182,7 @@ class PartsSink(Sink):
     _deadline = math.inf
     """From then on the registry counts as lost."""
 
-    def write(self, prepared: PreparedJob, measure: Measure) -> Doubts:
+    def write(self, prepared: PreparedJob, measure: Measure) -> Doubts | None:
         """The misfit comes first, since it decides the parts' names."""
         node, mesh = self._node, self._mesh
         doubts = mesh.share([each.doubt for each in measure()], list[str])
@@ -183,6 +193,9 @@ class PartsSink(Sink):
         ]
         self._parts = _write_parts(node, volumes, mine, self._drafts(prepared)[0])
         mesh.barrier()  # no part replaces an earlier one until all are whole
+        may_ask = mesh.rank == 0 and not self._files.registry_is_down
+        if mesh.share(may_ask and self._files.is_outdated(prepared.spec), bool):
+            return None
         _name_parts(node, self._parts, volumes[0].shape[1])
         names = [f"{node.name}:{part.spec.path}" for part in self._parts]
         return dict(zip(names, doubts, strict=False))
@@ -250,5 +263,5 @@ def _part(volume: VolumeSpec, rows: slice, folder: Path, run: str) -> VolumeSpec
         shape=(volume.shape[0], length(rows), volume.shape[2]),
         parameters=volume.parameters | {"first_y": first + rows.start},
     )
-    is_own = staging.is_published(part, run)  # by an epoch that ended just afterwards
+    is_own = Origin.at(part.path).run == run  # from an epoch that ended just afterwards
     return replace(part, overwrite=volume.overwrite or is_own)

@@ -14,6 +14,7 @@ import glob
 import os
 import random
 import shutil
+import stat
 import tempfile
 import time
 from collections.abc import Iterable, Iterator
@@ -143,6 +144,7 @@ def check(spec: VolumeSpec, inputs: Iterable[str] = ()) -> None:
         _check_not_doubted_before(spec)
         with tempfile.TemporaryFile(dir=target.parent) as probe:
             probe.write(b"probe")
+        check_rights(spec)
         needed = sum(msgspec.structs.replace(spec, shape=at).disk_bytes for at in levels_of(spec))
         needed += _SPARE_BYTES
         held = _bytes_in(_stage(spec))
@@ -151,6 +153,23 @@ def check(spec: VolumeSpec, inputs: Iterable[str] = ()) -> None:
         raise NearhitError(
             f"{target} needs {needed / 1e9:.3g} GB, but its disk has {free / 1e9:.3g} GB free"
         )
+
+
+@waits.on(waits.VOLUME)
+def check_rights(spec: VolumeSpec) -> None:
+    """Raise `WriteForbidden` unless this user could rename a volume to its name."""
+    target = target_of(spec)
+    with explained(spec), suppress(FileNotFoundError):
+        folder = target.parent.stat()
+        if not os.access(target.parent, os.W_OK):
+            raise WriteForbidden(f"cannot write {spec.path}: this user may not change its folder")
+        owners = 0, folder.st_uid, target.stat().st_uid
+        is_guarded = folder.st_mode & stat.S_ISVTX and os.geteuid() not in owners
+        if is_guarded or not os.access(target, os.R_OK | os.W_OK * target.is_dir()):
+            raise WriteForbidden(
+                f"this user may not replace {target}; change its permissions, or choose another "
+                "--out"
+            )
 
 
 def _check_owners(spec: VolumeSpec) -> None:
