@@ -20,6 +20,8 @@ DEGREES = np.arange(COUNT) * 360 / COUNT
 _ROWS, _COLUMNS = np.ogrid[:HEIGHT, :WIDTH]
 _ACROSS = 24 + 9 * np.cos(np.radians(DEGREES))[:, None, None]
 TRUTH = 0.8 * np.exp(-((_COLUMNS - _ACROSS) ** 2 + (_ROWS - 11) ** 2) / 60)
+OWN_DARKS = {"dark_path": "exchange/data_dark"}
+"""Constant darks, such as a photon counter's, count only if they are named."""
 GAIN = np.random.default_rng(0).uniform(0.9, 1.1, (HEIGHT, WIDTH))
 
 

@@ -6,8 +6,11 @@ import pytest
 
 import nearhit
 from nearhit import OpenQuestions
+from nearhit.checks.screening.screen import screen
+from nearhit.scans import open_scan
+from nearhit.scans.source import ScanSource
 from tests.scans.making import assert_reads_as, screened, write_exchange, write_tiffs
-from tests.scans.screened import corrections_of, scan_with
+from tests.scans.screened import corrections_of, scan_with, write_keyed
 
 ZERO = "found no darks, so took them as zero"
 
@@ -41,13 +44,42 @@ def test_without_checks_a_note_tells_of_missing_darks(tmp_path):
     assert ZERO in screened(write_exchange(tmp_path / "s.h5", scan_with(), "", ["data_dark"])).notes
 
 
-def test_a_photon_counters_stack_of_zeros_is_its_darks(tmp_path):
+def write_folder(path, made):
+    for name, frames in {"proj": made.frames, "flat": made.flats, "dark": made.darks}.items():
+        write_tiffs(path, frames, name + "_{:04}.tif")
+    return path
+
+
+@pytest.mark.parametrize("write", [write_exchange, write_keyed, write_folder])
+@pytest.mark.parametrize("level, count", [(1, 1), (1, 6), (100, 2)])
+def test_constant_darks_are_asked_about_and_count_once_named(tmp_path, write, level, count):
     made = scan_with()
-    made.frames, made.flats, made.darks = made.frames - 100, made.flats - 100, made.darks * 0
+    made.darks = np.full_like(made.darks[:count], level)
+    path, options = write(tmp_path / "s", made), {"angle_step": 4.0}
+    with pytest.raises(OpenQuestions, match=f"only the constant {level} in") as stop:
+        corrections_of(path, **options)
+    (question,) = stop.value.questions
+    with open_scan(ScanSource(str(path), **options | question.answers[-2].options)) as scan:
+        references = screen(scan).references()
+        assert len(scan.angles) == len(made.frames)
+    assert (references.frame(references.dark) == level).all()
+
+
+def test_a_dummy_dark_is_asked_about_in_spite_of_masked_pixels_and_copied_flats(tmp_path):
+    made = scan_with(dtype="f4")
+    made.flats[:], made.darks[:], made.darks[:, 3, 4] = made.flats.mean(axis=0), 1, np.nan
+    with pytest.raises(OpenQuestions, match="only the constant 1 in"):
+        corrections_of(write_exchange(tmp_path / "s.h5", made))
+
+
+def test_constant_darks_suit_a_scan_without_noise(tmp_path):
+    made = scan_with()
+    made.frames[:], made.flats[:], made.darks[:] = 100 + 9e3 * np.exp(-made.attenuation), 9100, 100
     assert not corrections_of(write_exchange(tmp_path / "s.h5", made)).describe()
 
 
-def test_an_array_of_zeros_is_an_answer(tmp_path):
+@pytest.mark.parametrize("level", [0, 100])
+def test_a_constant_array_is_an_answer(tmp_path, level):
     made = scan_with()
     given = {"flats": made.flats, "angles": made.degrees, "lamino_angle": 20, "nodes": 1}
 
@@ -58,7 +90,7 @@ def test_an_array_of_zeros_is_an_answer(tmp_path):
 
     (seen,) = asked()
     assert "arrays.h5" not in seen
-    assert not asked(darks=np.zeros(made.flats.shape[1:]))
+    assert not asked(darks=np.full(made.flats.shape[1:], level))
 
 
 @pytest.mark.parametrize("folder", ["refs", "flats", "flats_and_darks"])
@@ -75,7 +107,9 @@ def test_a_folder_named_di_holds_darks_unless_it_names_a_sample(tmp_path, made):
     assert_reads_as(made, tmp_path / "scan", angle_step=30.0)
 
 
-@pytest.mark.parametrize("gain, offset, flats", [(1, 4000, 6), (0.5, 100, 6), (1, 100, 1)])
+@pytest.mark.parametrize(
+    "gain, offset, flats", [(1, 4000, 6), (1, 400, 6), (1, 0, 6), (0.5, 100, 6), (1, 100, 1)]
+)
 def test_a_cameras_stack_of_zeros_is_no_darks(tmp_path, gain, offset, flats):
     made = scan_with(flats=[1] * flats)
     made.frames, made.flats = (

@@ -22,6 +22,7 @@ from tests.scans.screened import (
     GAIN,
     HEIGHT,
     OPEN,
+    OWN_DARKS,
     TRUTH,
     WIDTH,
     assert_corrected,
@@ -146,7 +147,8 @@ def marker_scan(radius, row):
 @pytest.mark.parametrize("row", [3, 5.5])
 @pytest.mark.parametrize("radius", [70, 95, 120])
 def test_a_small_marker_is_not_taken_for_a_wrong_order(tmp_path, radius, row):
-    assert not corrections_of(write_exchange(tmp_path / "s.h5", marker_scan(radius, row))).left_out
+    path = write_exchange(tmp_path / "s.h5", marker_scan(radius, row))
+    assert not corrections_of(path, **OWN_DARKS).left_out
 
 
 @pytest.mark.parametrize("row", [3, 5.5])
@@ -155,7 +157,7 @@ def test_a_small_marker_can_show_a_wrong_order(tmp_path, radius, row):
     made = marker_scan(radius, row)
     made.frames = made.frames[np.r_[:20, 50:80, 20:50, 80:120]]
     with pytest.raises(NearhitError, match=r"projection (19|20|49|50|79|80) is unlike"):
-        corrections_of(write_exchange(tmp_path / "s.h5", made))
+        corrections_of(write_exchange(tmp_path / "s.h5", made), **OWN_DARKS)
 
 
 @pytest.mark.parametrize("folder", ["proj", "run/frames"])

@@ -15,6 +15,7 @@ from tests.scans.patterns import REFERENCES
 from tests.scans.screened import (
     COUNT,
     OPEN,
+    OWN_DARKS,
     TRUTH,
     blocks_in_doubt,
     corrections_of,
@@ -66,13 +67,6 @@ def even_light_in_every_dark(path):
     return offset(write_exchange(path, made), truth)
 
 
-def dummy_dark_of_ones(path):
-    made, truth = wide_scan(360)
-    made.frames, made.flats = made.frames + OPEN // 10, made.flats + OPEN // 10
-    made.darks = np.ones_like(made.darks[:1])
-    return offset(write_exchange(path, made), truth)
-
-
 def steadily_weaker_beam(path):
     return offset(write_exchange(path, scan_with(np.full(COUNT, 0.96))), TRUTH)
 
@@ -92,7 +86,6 @@ SAME_FRAMES = pytest.mark.xfail(
         transmission_given_as_attenuation,
         scaled_counts_of_an_even_beam,
         even_light_in_every_dark,
-        dummy_dark_of_ones,
         steadily_weaker_beam,
     ],
 )
@@ -144,4 +137,5 @@ def test_dead_columns_beside_a_sample_that_noise_hides_are_asked_about(tmp_path)
     made.frames = rng.poisson(25 * np.exp(-TRUTH / 100)).astype("u2")
     made.flats, made.darks = rng.poisson(25, made.flats.shape).astype("u2"), 0 * made.darks
     made.frames[:, :, 22:27] = 0
-    assert blocks_in_doubt(write_exchange(tmp_path / "s.h5", made)) == [(0, 24, 22, 27)]
+    path = write_exchange(tmp_path / "s.h5", made)
+    assert blocks_in_doubt(path, **OWN_DARKS) == [(0, 24, 22, 27)]

@@ -25,6 +25,7 @@ from tests.scans.screened import (
     DARK,
     GAIN,
     OPEN,
+    OWN_DARKS,
     TRUTH,
     WIDTH,
     assert_corrected,
@@ -139,7 +140,7 @@ def test_a_dense_rod_on_the_axis_is_no_gap(tmp_path, noisy, rows, density):
             np.rint(OPEN * GAIN * rod + DARK).astype("u2"),
             0 * made.darks + DARK,
         )
-    assert corrections_of(write_exchange(tmp_path / "s.h5", made)) == Corrections()
+    assert corrections_of(write_exchange(tmp_path / "s.h5", made), **OWN_DARKS) == Corrections()
 
 
 @pytest.mark.parametrize("large", [False, True])
@@ -202,8 +203,8 @@ def test_a_sharp_opaque_part_on_the_axis_is_no_gap_once_the_user_says_so(
     if counter:
         made.frames[:, 8:14, columns] = made.darks[:] = 0
     path = write_exchange(tmp_path / "s.h5", made)
-    assert blocks_in_doubt(path) == [(8, 14, columns.start, columns.stop)]
-    assert corrections_of(path, dead_blocks="none") == Corrections()
+    assert blocks_in_doubt(path, **OWN_DARKS) == [(8, 14, columns.start, columns.stop)]
+    assert corrections_of(path, dead_blocks="none", **OWN_DARKS) == Corrections()
 
 
 def test_a_dead_block_on_the_bottom_edge_beside_the_axis_is_asked_about(tmp_path):
@@ -320,7 +321,7 @@ def test_a_tall_opaque_rod_on_a_photon_counter_is_left_alone(tmp_path, reach):
         0 * made.darks,
     )
     path = write_exchange(tmp_path / "s.h5", made)
-    assert corrections_of(path, dead_blocks=None if reach else "none") == Corrections()
+    assert corrections_of(path, dead_blocks=None if reach else "none", **OWN_DARKS) == Corrections()
 
 
 def test_a_round_part_that_goes_dark_in_mid_scan_is_a_gap(tmp_path):
@@ -351,7 +352,7 @@ def test_dead_pixels_beside_a_faint_sample_are_no_opaque_part(tmp_path, where, c
         made.frames, made.flats, made.darks = made.frames - DARK, made.flats - DARK, 0 * made.darks
     made.frames[where] = 0
     path = write_exchange(tmp_path / "s.h5", made, without=() if counter else ("data_dark",))
-    assert blocks_in_doubt(path, dark_path=None if counter else "none")
+    assert blocks_in_doubt(path, dark_path="exchange/data_dark" if counter else "none")
 
 
 @pytest.mark.parametrize("passes", [2, 3, 5])
@@ -368,7 +369,7 @@ def test_the_rim_of_an_opaque_rod_is_no_dead_line(tmp_path):
     rod[:, 21:28] = rod[:20, 20:29] = False
     made.frames, made.flats = (made.frames - DARK) * rod, made.flats - DARK
     made.darks[:] = 0
-    assert corrections_of(write_exchange(tmp_path / "s.h5", made)) == Corrections()
+    assert corrections_of(write_exchange(tmp_path / "s.h5", made), **OWN_DARKS) == Corrections()
 
 
 def test_a_told_block_leaves_the_question_about_others_open(tmp_path):

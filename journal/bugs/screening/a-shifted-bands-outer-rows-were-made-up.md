@@ -40,4 +40,4 @@ Checking only the unshifted rows then let a gap pass that every view had moved i
 **A gap at the edge of the spare rows** was taken for the detector's edge, so the check never saw it. With a shift of six rows in every view, the same retest found six end slices 43 to 120% off.
 The cause lay in the references, not in the check: unlit rows at either end of those that are read were cut off, and the last lit row repeated.
 If an end is unlit, the references are now measured in the whole frame, and unlit rows with light beyond them stay as a gap. Other scans read no more than before. The test is `test_one_that_they_bring_into_every_view_stops_the_run`.
-Our own trial of that cure found that rows which died after the flats still passed there, since screening had seen only the chosen rows. The rows that the median given shift brings in are now searched for dead blocks too. Those that `--align` brings in are not.
+Our own trial of that cure found that rows which died after the flats still passed there, since screening had seen only the chosen rows. The rows that the median given shift brings in are now searched for dead blocks too. [The others followed](dead-rows-beside-a-band-were-solved.md).

@@ -32,4 +32,4 @@ release: 0.6.0
 - **Tests:** `tests/scans/test_missing_darks.py` and `tests/scans/test_levels.py`.
 
 **A camera's stack of zeros** is now asked about too. The flats tell it from a photon counter's: only there is the variance the mean, within 5%. A lone flat can't show that, and so asks. Flats without noise don't.
-A camera with a gain of exactly 1 and an offset under 5% of the beam still passes.
+A camera with a gain of exactly 1 and an offset under 5% of the beam passed until [every constant dark was asked about](a-dummy-dark-was-believed.md).

@@ -23,7 +23,7 @@ replaced: Its search for a far part, by [asking-about-arcs](../../decisions/geom
 - **Two regressions,** found by an independent retest by a model: a light oblong body with a bead came to count as wide, and [read 8% to 14% low](a-dense-part-spoils-a-wide-untilted-samples-density.md).
   And stripes of the beam that shake by 5% stopped sound half turns. Such light shade no longer counts if both sides have it.
   If only one has, 3 of 12 off-centre half turns still read 8% low, as a further retest found. That is kept, since such shade can also be a third of the sample.
-- **Still open:** A far part is lost if it absorbs under 2% beside a pin, or if noise hides it in an eighth of a column. The latter needs no pin: 49 of 260 bodies of depth 0.15 or 0.3 were missed without one.
+- **Left open, and [since mended](a-full-turn-cut-off-a-faint-far-part.md):** A far part was lost if it absorbs under 2% beside a pin, or if noise hides it in an eighth of a column. The latter needs no pin: 49 of 260 bodies of depth 0.15 or 0.3 were missed without one.
 - **Cost:** A band in the air that flickers by over 2% can widen a half turn's volume. No more of those 1,500 count as cut. Of 1,200 other scans one more does, and it is cut.
   The cut edges are part of a job's id, so 0.2.0's unfinished job of such a scan is not resumed.
 - **Tests:** Those named for a dense bead or pin in `tests/lamino/test_survey.py` and `tests/recon/volumes/test_off_centre.py`, with an expected failure.

@@ -10,13 +10,13 @@ from nearhit.checks.declared_turns import check_declared_turns
 from nearhit.checks.levelling import with_levelling
 from nearhit.checks.raw_phase import check_raw_phase
 from nearhit.checks.screening import dropped_frames
-from nearhit.checks.screening.pixels import look_at_pixels
+from nearhit.checks.screening.beside_band import with_dead_beside_the_band
 from nearhit.checks.screening.screen import screen
 from nearhit.checks.screening.sweep import Readers, read_here
 from nearhit.checks.stray_spots import with_spots
 from nearhit.errors import NearhitError
 from nearhit.questions import Answer, ask, together
-from nearhit.scans.corrections import Block, Corrections, LeftOut
+from nearhit.scans.corrections import Corrections, LeftOut
 from nearhit.scans.listed_shifts import flip_signs, given_shifts
 from nearhit.scans.phase_filter import phase_filter
 from nearhit.scans.scan import Scan
@@ -75,10 +75,10 @@ def corrected(
             scan, shifts, scan.projections.stack.shape[1] if followed else scan.unbinned_height
         )
         table = tuple(map(tuple, shifts.round(DECIMALS).tolist()))
-        dead = corrections.dead + _dead_where_the_band_moves(scan, followed, checks)
-        corrections = replace(corrections, shifts=table, followed=followed, dead=dead)
+        corrections = replace(corrections, shifts=table, followed=followed)
     room, notes = _room_to_align(scan) if aligns else 0, [*corrections.notes, *notes]
     changed = replace(corrections, phase_length=length, notes=tuple(notes), room_to_align=room)
+    changed = with_dead_beside_the_band(scan, changed, checks)
     if changed != (scan.source.corrections or Corrections()):
         scan = scan.with_corrections(changed)
     return with_spots(scan, fingerprint)
@@ -109,24 +109,6 @@ def _rows_to_follow(scan: Scan, shifts: np.ndarray) -> tuple[int, ...]:
     rows = np.rint(shifts[:, 1] / scan.source.bin_factor).clip(-1e6, 1e6).astype(int)
     is_band = scan.unbinned_height < scan.projections.stack.shape[1]
     return tuple(rows.tolist()) if is_band and rows.any() else ()
-
-
-def _dead_where_the_band_moves(
-    scan: Scan, followed: tuple[int, ...], checks: bool
-) -> tuple[Block, ...]:
-    """Screening has seen the chosen rows, but most views may show the band in others."""
-    down = (
-        int(np.median(followed or 0))
-        * scan.source.bin_factor
-        * int(flip_signs(scan.layout.flips)[1])
-    )
-    rows, height = scan.projections.rows, scan.projections.stack.shape[1]
-    start, end = max(rows.start + min(down, 0), 0), min(rows.stop + max(down, 0), height)
-    if end - start == len(rows) or scan.source.holds_phase:
-        return ()
-    wider = Scan(replace(scan.source, start_row=start, end_row=end), scan.layout)
-    with np.errstate(all="ignore"):
-        return look_at_pixels(wider, checks, small=False, died=False).dead
 
 
 def _room_to_align(scan: Scan) -> int:

@@ -99,7 +99,7 @@ def reconstruct(
         from nearhit.scans import from_arrays  # it imports NumPy
 
         with from_arrays.saved_as_scan({"scan": scan, **arrays}, options) as path:
-            options |= {"path": path} | from_arrays.naming_zero_darks(arrays["darks"])
+            options |= {"path": path} | from_arrays.naming_constant_darks(arrays["darks"])
             report = _from_file(options, progress, began)
         report = report and msgspec.structs.replace(report, scan=from_arrays.NAME)
     if report:

@@ -62,9 +62,10 @@ def saved_as_scan(given: dict[str, Any], options: dict[str, Any]) -> Iterator[st
             raise
 
 
-def naming_zero_darks(darks: Any) -> dict[str, str]:
-    """The option that tells darks of zero, which the caller gave, from a file's missing ones."""
-    return {} if darks is None or np.any(darks) else {"dark_path": "/exchange/data_dark"}
+def naming_constant_darks(darks: Any) -> dict[str, str]:
+    """The option that tells a level, which the caller gave, from a file's dummy darks."""
+    is_constant = darks is not None and np.min(darks) == np.max(darks)
+    return {"dark_path": "/exchange/data_dark"} if is_constant else {}
 
 
 def lasting_name(path: str) -> str:

@@ -175,7 +175,7 @@ def test_bad_and_doubtful_scans_stop_no_other(scans):
         counts = np.random.default_rng(0).poisson
         file["exchange/data"] = counts(2e4 * np.exp(-frames))
         file["exchange/data_white"] = counts(2e4, (40, 56, 64))
-        file["exchange/data_dark"], file["exchange/theta"] = np.zeros((2, 56, 64)), degrees
+        file["exchange/data_dark"], file["exchange/theta"] = counts(0.01, (2, 56, 64)), degrees
     words = "bad.h5", "doubted.h5", "absent.h5", scans[2], "--out-dir=new", "--write-config=c.toml"
     for line, state in (
         ([*words, "--slices=16", "--iterations=80", "--beam=steady"], "done"),

@@ -100,6 +100,14 @@ def test_a_job_of_0_6_0_whose_phase_jumps_goes_on_and_is_doubted():
     assert "jumps by 2π" in report["doubts"][str(FOLDER / "jumps-out.doubtful.h5")]
 
 
+def test_a_job_of_0_6_0_with_a_dummy_dark_goes_on_and_is_doubted():
+    line = f"recon dummy-dark.h5 {USUAL} --slices 8 --no-cache --out dummy-dark-out.h5"
+    run(FOLDER, f"{line} --report resumed.json", status=1)
+    report = json.loads(Path("resumed.json").read_text())
+    assert report["resumed_from"] == [SAVED_ITERATION]
+    assert "only the constant 1" in report["doubts"][str(FOLDER / "dummy-dark-out.doubtful.h5")]
+
+
 def test_a_standing_cluster_of_0_6_0_finishes_its_job_and_keeps_its_parts():
     parts = {part: part.read_bytes() for part in FOLDER.glob("cluster/nodes/*/volumes/*/*.h5")}
     with running("cluster"):

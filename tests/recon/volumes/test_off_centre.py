@@ -128,6 +128,19 @@ def test_also_if_it_is_as_faint_as_a_beams_changes(tmp_path):
     assert volume[truth > 0].mean() == pytest.approx(truth[truth > 0].mean(), rel=0.2)
 
 
+@pytest.mark.parametrize("axis, far, radius, size", [(26, 54, 12, 138), (33, 41, 6, 96)])
+def test_a_full_turn_keeps_a_far_part_that_is_too_faint_to_show(tmp_path, axis, far, radius, size):
+    body = projector.shapes(
+        projector.Kind.ELLIPSOID, [0, far, 0], [radius] * 2 + [8], 7e-3 / radius
+    )
+    pin = projector.shapes(projector.Kind.ELLIPSOID, [0, 0, 0], 6, 0.1)
+    scan = write(tmp_path / "scan.h5", np.r_[body, pin], 0, 20, axis=axis)
+    volume = read(solve(scan, 0, rotation_axis=axis, nodes=1).volumes[0])
+    assert volume.shape == (20, size, size)
+    truth = projector.sample_rows(body, size, 20).swapaxes(0, 1)
+    assert volume[truth > 0].mean() == pytest.approx(truth[truth > 0].mean(), rel=0.1)
+
+
 @pytest.mark.parametrize("degrees", [TURN / 2, TURN], ids=["half turn", "full turn"])
 def test_a_dense_pin_does_not_hide_a_light_sample_far_from_the_axis(tmp_path, degrees):
     body = projector.shapes(projector.Kind.ELLIPSOID, [0, 42, 0], [20, 24, 8], 0.003)

@@ -316,6 +316,40 @@ def test_rows_that_died_after_the_flats_are_seen_where_shifts_bring_them_in(
         solve(path, start_row=16, end_row=32, shifts_file=table, flip=flip)
 
 
+@pytest.mark.parametrize("aligns", [False, True], ids=["given", "aligned"])
+@pytest.mark.parametrize(
+    "dead", [np.s_[:, 36:40], np.s_[:, 37:], np.s_[:, 11:12], np.s_[60:, 36:40]], ids=str
+)
+def test_dead_rows_that_any_view_may_bring_into_a_band_are_gaps(tmp_path, dead, aligns):
+    path, _, table = bobbing(tmp_path)
+    with h5py.File(path, "a") as file:
+        frames = file["exchange/data"]
+        frames[dead] = np.random.default_rng(0).poisson(20, frames[dead].shape)
+    source = ScanSource(str(path), start_row=12, end_row=36, **({} if aligns else table))
+    with open_scan(source) as opened:
+        scan = corrected(opened, aligns=aligns)
+        missing = Preparer(scan.source, scan.references()).missing(scan.read_raw(119, 120)[0])
+    wanted = np.isin(scan.rows_read, np.arange(48)[dead[1]])
+    np.testing.assert_array_equal(missing, np.broadcast_to(wanted[:, None], missing.shape))
+
+
+def test_a_dead_row_beside_an_aligned_band_spoils_no_slice(tmp_path):
+    path = bobbing(tmp_path)[0]
+    options = {"start_row": 12, "end_row": 36, "align": True, "reconstruction_type": "fbp"}
+    sound = solve(path, **options)
+    with h5py.File(path, "a") as file:
+        file["exchange/data"][:, 36] = np.random.default_rng(0).poisson(20, (len(DEGREES), 96))
+    assert max(map(distance, solve(path, **options), sound)) < 0.1
+
+
+def test_an_opaque_holder_beside_an_aligned_band_stops_nothing(tmp_path):
+    options = {"start_row": 12, "end_row": 36, "align": True, "reconstruction_type": "fbp"}
+    free = solve(path := write(tmp_path, views(48, 1, radius=0)), **options)
+    with h5py.File(path, "a") as file:
+        file["exchange/data"][:, 38:] = np.random.default_rng(0).poisson(20, (len(DEGREES), 10, 96))
+    assert distance(solve(path, **options), free) < 0.01
+
+
 def test_a_holder_that_moves_beside_a_band_stays_out_of_it(tmp_path):
     shifts = np.random.default_rng(0).uniform(-3, 3, STILL.shape) * [0, 1]
     np.savetxt(table := tmp_path / "shifts.txt", shifts)

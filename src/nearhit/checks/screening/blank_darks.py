@@ -4,7 +4,6 @@ import numpy as np
 
 from nearhit.questions import Answer, ask
 from nearhit.scans.frames import Frames
-from nearhit.scans.prepare.repair import noise_of
 
 _OPEN_SHUTTER = 0.5  # of the flat
 _STEADY = 0.02
@@ -36,14 +35,6 @@ def never_filled(darks: Frames, levels: np.ndarray, flats: Frames, checks: bool)
             Answer({"dark_file_name": "FILE"}, "with the right ones"),
         )
     return np.zeros(len(zero), bool)
-
-
-def need_no_darks(flats: Frames) -> bool:
-    """Whether these flats show a photon counter, or were made without noise."""
-    if len(flats) < 2:
-        return not noise_of(flats.read(0, 1)[0].astype("f4"))
-    first, second = flats.read(0, 2)
-    return _count_photons(flats) or np.array_equal(first, second, equal_nan=True)
 
 
 def _count_photons(flats: Frames) -> bool:

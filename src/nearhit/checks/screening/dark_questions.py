@@ -2,9 +2,10 @@
 
 import numpy as np
 
-from nearhit.checks.screening.blank_darks import need_no_darks
 from nearhit.checks.screening.odd_darks import SAME_EXPOSURE, exposures_of
 from nearhit.questions import Answer, ask
+from nearhit.scans.frames import Frames, LevelStack
+from nearhit.scans.prepare.repair import noise_of
 from nearhit.scans.read.layout import NO_DARKS
 from nearhit.scans.scan import Scan
 
@@ -12,24 +13,49 @@ _LEAST_DENSITY_ERROR = 0.02
 
 
 def ask_if_missing(scan: Scan) -> None:
-    """Nothing in a scan's counts tells a camera's offset from light that passed the sample."""
+    """Nothing in a scan's counts tells a camera's offset from light that passed the sample.
+
+    Where no darks were taken, writers leave frames of one value. Those count only if named.
+    """
     source, darks = scan.source, scan.layout.darks
     if not scan.flats or source.dark_path or source.dark_file_name:
         return
-    # Writers leave zeros where no darks were taken. Only a photon counter records a stack of them.
-    if darks and any(darks.read(at, at + 1).any() for at in range(len(darks))):
+    level = _constant_level(darks) if darks else 0.0
+    if level is None or (darks and _is_stated(darks, level, scan.flats)):
         return
-    if darks and len(darks) > 1 and need_no_darks(scan.flats):
-        return
+    answers = [Answer({"dark_file_name": "PATH"}, "with their TIFF or HDF5 file or TIFF folder")]
+    if scan.layout.format != "TIFF":
+        answers += [Answer({"dark_path": "DATASET"}, "if its file holds them or their level")]
     only = f", only the zeros in {darks.stack.name}" if darks else ""
-    in_file = [Answer({"dark_path": "DATASET"}, "if the scan's file holds them or their level")]
+    if darks and level:
+        only = f", only the constant {level:g} in {darks.stack.name}"
+        answers += [Answer({"dark_file_name": darks.stack.paths[0]}, "if that is the true offset")]
     ask(
         f"found no darks for {source.path}{only}, and a camera's offset would make the sample "
         "too light",
-        Answer({"dark_file_name": "PATH"}, "with their TIFF or HDF5 file or TIFF folder"),
-        *in_file * (scan.layout.format != "TIFF"),
+        *answers,
         Answer({"dark_path": NO_DARKS}, "if the detector has no offset, or it was subtracted"),
     )
+
+
+def _constant_level(darks: Frames) -> float | None:
+    """The largest of their values, if each frame has only one. A measured frame has several."""
+    levels = [0.0]
+    for at in range(len(darks)):
+        frame = darks.read(at, at + 1)
+        if len(values := frame[np.isfinite(frame)]) and values.min() < values.max():
+            return None
+        levels += values[:1].tolist()
+    return max(levels, key=abs)
+
+
+def _is_stated(darks: Frames, level: float, flats: Frames) -> bool:
+    """Whether it is in a field for the offset, or the scan was computed without noise."""
+    if not level and len(darks) == 1:
+        return False
+    if isinstance(darks.stack, LevelStack):
+        return True
+    return not (isinstance(flats.stack, LevelStack) or noise_of(flats.read(0, 1)[0].astype("f4")))
 
 
 def ask_if_exposed_otherwise(

@@ -233,13 +233,16 @@ def choose_grid(
 ) -> tuple[int | None, bool]:
     """`make_geometry`'s `grid` and `offset_scan`, for a scan with this axis.
 
-    A `direct` backprojection needs a filled margin for the views whose opposite is missing.
+    Well off the middle, a part that is too faint to show may lie beyond the nearer edge's reach, so
+    the far side is always solved. A `direct` backprojection needs a filled margin for the views
+    whose opposite is missing.
     """
-    if found.grid and found.may_fill_far_side(angles, width, axis):
-        return wide_grid(field_width(width, axis, True), tilt), False
-    if not found.is_cut_near(width, axis) or not suits_offset_scan(angles, tilt, width, axis):
+    if found.may_fill_far_side(angles, width, axis):
+        return wide_grid(field_width(width, axis, True), tilt) if found.grid else None, False
+    if not suits_offset_scan(angles, tilt, width, axis):
         return found.grid, False
-    fits = len(found.cut_at) == 1 and (not direct or is_full_turn(angles))
+    is_cut_elsewhere = len(found.cut_at) > found.is_cut_near(width, axis)
+    fits = not is_cut_elsewhere and (not direct or is_full_turn(angles))
     return None if fits else wide_grid(field_width(width, axis, True), tilt), True
 
 
