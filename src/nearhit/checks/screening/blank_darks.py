@@ -28,7 +28,7 @@ def never_filled(darks: Frames, levels: np.ndarray, flats: Frames, checks: bool)
     if not level / 2 < min(spread, rest) < 2 * level:
         return zero  # light would have its shot noise
     several = np.count_nonzero(means < means.min() * (1 + _STEADY)) > 1
-    if checks and (several or not _count_photons(flats)):
+    if checks and (several or not count_photons(flats)):
         ask(
             f"{zero.sum()} of the darks in {darks.stack.name} are zero, and the others about "
             f"{level:.3g}: either those were never filled, or these saw light",
@@ -37,7 +37,7 @@ def never_filled(darks: Frames, levels: np.ndarray, flats: Frames, checks: bool)
     return np.zeros(len(zero), bool)
 
 
-def _count_photons(flats: Frames) -> bool:
+def count_photons(flats: Frames) -> bool:
     """Whether their noise may be that of single photons, with no gain or offset."""
     if len(flats) < 2:
         return True

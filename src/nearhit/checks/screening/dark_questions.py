@@ -1,7 +1,9 @@
 """Darks that are missing, or that were exposed for another time than the frames."""
 
 import numpy as np
+from msgspec.structs import replace
 
+from nearhit.checks.screening.blank_darks import count_photons
 from nearhit.checks.screening.odd_darks import SAME_EXPOSURE, exposures_of
 from nearhit.questions import Answer, ask
 from nearhit.scans.frames import Frames, LevelStack
@@ -36,6 +38,15 @@ def ask_if_missing(scan: Scan) -> None:
         *answers,
         Answer({"dark_path": NO_DARKS}, "if the detector has no offset, or it was subtracted"),
     )
+
+
+def with_a_counters_darks_named(scan: Scan) -> Scan:
+    """For a job that can no longer be asked: its stack of zeros stands if the flats allow that."""
+    flats, darks = scan.flats, scan.layout.darks
+    if not (flats and darks) or min(len(flats), len(darks)) < 2 or _constant_level(darks) != 0:
+        return scan
+    named = replace(scan.source, dark_path=darks.stack.name)
+    return Scan(named, scan.layout) if count_photons(flats) else scan
 
 
 def _constant_level(darks: Frames) -> float | None:
