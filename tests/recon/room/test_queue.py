@@ -181,8 +181,7 @@ def test_a_job_whose_workers_are_stuck_gives_way_and_keeps_its_save(
     monkeypatch.setenv("PYTHONPATH", str(tmp_path), prepend=os.pathsep)
     cluster = up(ONE_JOB, programs=Programs(caretaker="impatient:start"))
     stuck = submit_and_leave(cluster, scan, tmp_path / "stuck.h5", *ENDLESS, "--save-every", 50)
-    saved = wait_for(lambda: list_jobs(cluster.registry)[stuck].saved, "a save").iteration
-    assert saved > 0
+    saved = wait_for(lambda: list_jobs(cluster.registry)[stuck].saved_iteration, "a save")
     for node in cluster.members():
         subprocess.run(
             ["kill", "-STOP", str(control.probe(node, cluster.secret).workers[stuck].pid)]
@@ -237,6 +236,8 @@ def test_the_registry_does_not_grow_with_finished_jobs(up, scan, tmp_path, monke
         ids.append(solve(cluster, scan, tmp_path / f"{number}.h5", iterations=2).job)
     keys = [key for key in cluster.registry.keys("") if not key.startswith("queue/")]
     keys.remove("forgotten-epoch")
+    keys.remove(forgotten := "forgotten-runs/000000000001")
+    assert len(cluster.registry.get(forgotten).value) == 8 * 4  # bytes for each forgotten run
     assert {key.split("/")[1] for key in keys} == set(ids[-2:])
     assert solve(cluster, scan, tmp_path / "0.h5", iterations=2, overwrite=True).job == ids[0]
 
