@@ -49,11 +49,13 @@
 | [etcd-refused-a-certificate-with-a-login](etcd-refused-a-certificate-with-a-login.md) | An etcd that wanted both a client certificate and a login refused every request | 0.3.0 | fixed |
 | [failures-that-were-never-explained](failures-that-were-never-explained.md) | Four unexplained failures, tried again under load | 0.5.0 | fixed |
 | [finished-parts-deleted](finished-parts-deleted.md) | A finished `--out-on-nodes` volume was deleted by a rerun, or by restoring the registry | 0.3.0 | fixed |
+| [forgetting-deleted-a-running-jobs-record](forgetting-deleted-a-running-jobs-record.md) | Forgetting an ended job deleted the record of its next run | 0.7.0 | fixed |
 | [kernels-moved-to-another-vector-width](kernels-moved-to-another-vector-width.md) | Kernels were sent as they were to nodes whose processors lay them out differently | 0.6.0 | fixed |
 | [membership-flapped-in-an-even-split](membership-flapped-in-an-even-split.md) | In a partition of two nodes against two, the halves kept convicting each other and returning | 0.3.0 | fixed |
 | [messages-were-neither-checked-nor-signed](messages-were-neither-checked-nor-signed.md) | Messages between processes had no checksum and no signature, and ranks listened on every interface | 0.3.0 | Replaced: Signing between machines, by [encrypted-records](../../decisions/cluster/encrypted-records.md) |
 | [nodes-kept-a-token-that-etcd-refused](nodes-kept-a-token-that-etcd-refused.md) | Nodes never worked again once etcd's login was switched off | 0.7.0 | fixed |
 | [nodes-that-returned-one-by-one-failed-the-job](nodes-that-returned-one-by-one-failed-the-job.md) | After `cluster down`, nodes that came back more than 30 s apart failed the unfinished jobs | 0.3.0 | fixed |
+| [one-jobs-plan-stopped-the-queue](one-jobs-plan-stopped-the-queue.md) | An error in one waiting job's plan stopped the queue for everyone | 0.7.0 | fixed |
 | [one-users-umask-stopped-a-shared-cluster](one-users-umask-stopped-a-shared-cluster.md) | On a cluster that several accounts share, one user's umask stopped all jobs, and a closed folder failed one | 0.7.0 | fixed |
 | [one-wrong-secret-ruined-a-new-cluster](one-wrong-secret-ruined-a-new-cluster.md) | One wrong secret among nodes that started together ruined a new etcd cluster for good | 0.3.0 | fixed |
 | [repeated-damage-stopped-a-job](repeated-damage-stopped-a-job.md) | Repeated damage to offloaded state stopped some jobs and not others, and named no node | 0.4.0 | fixed |

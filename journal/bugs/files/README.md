@@ -8,6 +8,7 @@
 | [a-list-of-frames-lost-its-masks](a-list-of-frames-lost-its-masks.md) | A list of masked frames was solved with the values under its masks | 0.7.0 | fixed |
 | [a-step-that-turns-was-undone-as-fixed](a-step-that-turns-was-undone-as-fixed.md) | A sideways move that was seen at only one angle is undone only if the other views confirm it | 0.5.0 | fixed |
 | [angle-tables](angle-tables.md) | Angle files were read as other numbers | 0.3.0 | fixed |
+| [changed-bytes-in-a-draft-were-published](changed-bytes-in-a-draft-were-published.md) | A resumed job or mosaic published a draft that had been damaged meanwhile | 0.7.0 | fixed |
 | [darks-in-sub-folders](darks-in-sub-folders.md) | Darks in a TIFF scan's folder were silently taken as zero | 0.3.0 | fixed |
 | [declared-translations-were-dropped](declared-translations-were-dropped.md) | A declared translation is undone, refuted by the frames with a note, or stops the run by name | 0.5.0 | fixed |
 | [declared-translations-were-ignored](declared-translations-were-ignored.md) | An NXtomo sample's declared translations were ignored, which left the volume 44 to 59% off without a word | 0.4.0 | fixed |

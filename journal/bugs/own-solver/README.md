@@ -26,11 +26,13 @@
 | [a-hit-can-be-late-before-the-first-look](a-hit-can-be-late-before-the-first-look.md) | Hits came after 5 ms by the caller's clock, because of time before the lookup's first look at the clock and after its last | 0.3.0 | fixed |
 | [a-hit-did-not-resize-a-tensor](a-hit-did-not-resize-a-tensor.md) | A hit broadcast its result into an `out=` that PyTorch would have resized. | 0.5.0 | fixed |
 | [a-hit-returned-another-inputs-result](a-hit-returned-another-inputs-result.md) | The home-made checksums collided on sparse data, so a hit could return another input's result | 0.5.0 | fixed |
+| [a-hit-stored-its-input-late](a-hit-stored-its-input-late.md) | A life's last hit on 12 MB took up to 8.7 ms | 0.7.0 | fixed |
 | [a-light-half-drifted-under-an-l1-prior](a-light-half-drifted-under-an-l1-prior.md) | A long L1 FISTA drifted by up to 5% over a light half beside a dense one | 0.4.0 | fixed |
 | [a-light-half-drifts-under-a-soft-threshold](a-light-half-drifts-under-a-soft-threshold.md) | Under a soft threshold, a light half beside a far denser one can drift by over 1% | 0.4.0 | Replaced: Its open case, by [a-light-half-drifted-under-an-l1-prior](a-light-half-drifted-under-an-l1-prior.md) |
 | [a-long-batch-lost-every-hit](a-long-batch-lost-every-hit.md) | A lookup_many that could not finish in 5 ms withdrew the hits that it had, too | 0.5.0 | fixed |
 | [a-long-dict-merged-locations](a-long-dict-merged-locations.md) | Calls that differed in one member of a dict of 20 settings shared a location, and lost all their hits | 0.5.0 | fixed |
 | [a-long-list-slowed-every-call](a-long-list-slowed-every-call.md) | A list of 3,000 angles as a further argument made calls six times slower, even while they bypassed the cache | 0.5.0 | fixed |
+| [a-part-of-a-call-set-its-tolerance](a-part-of-a-call-set-its-tolerance.md) | Hits of `linear` lay outside the tolerance by up to 1.3 times where chunks moved | 0.7.0 | fixed |
 | [a-positional-location-raised](a-positional-location-raised.md) | A function with a positional-only location raised at the first call that bypassed the cache | 0.5.0 | fixed |
 | [a-refused-thread-raised-in-the-solver](a-refused-thread-raised-in-the-solver.md) | A client that could start no thread raised `RuntimeError` in the user's solver | 0.3.0 | fixed |
 | [a-rejected-step-goes-unseen-after-stepping-aside](a-rejected-step-goes-unseen-after-stepping-aside.md) | A falsely declared FISTA got no closing error if the cache stepped aside just after the hit that harmed it. | 0.3.0 | fixed |
@@ -38,12 +40,15 @@
 | [a-repeated-blend-freed-memory-twice](a-repeated-blend-freed-memory-twice.md) | Repeating a blend of a client's own result and a neighbour's freed the own one twice, which crashed solves and changed returned results | 0.5.0 | fixed |
 | [a-repeated-call-changed-its-answer](a-repeated-call-changed-its-answer.md) | A call that was repeated within an iteration could get another answer, in six ways | 0.5.0 | fixed |
 | [a-restart-stopped-a-supposed-fixed-step-solver](a-restart-stopped-a-supposed-fixed-step-solver.md) | A hit made a FISTA that was declared "fixed-step" restart, and the short step met its stopping rule | 0.6.0 | open |
+| [a-resumed-solve-forgot-its-hits](a-resumed-solve-forgot-its-hits.md) | A solve that hits had spoilt was resumed from its save, and ended 1.6% off without an error | 0.7.0 | fixed |
 | [a-split-operator-ignored-torch-modes](a-split-operator-ignored-torch-modes.md) | A split operator drops its results when autocast or another mode changes | 0.5.0 | fixed |
 | [a-threshold-amplified-early-hits](a-threshold-amplified-early-hits.md) | A FISTA now gets inexact results only in its last 50 iterations, since a prior can amplify earlier ones; this replaces three detectors | 0.5.0 | fixed |
+| [a-trace-recorded-a-hit](a-trace-recorded-a-hit.md) | `torch.jit.trace` took a hit of a wrapped function for a constant | 0.7.0 | fixed |
 | [a-true-fista-coasts-into-the-closing-error](a-true-fista-coasts-into-the-closing-error.md) | A bounded FISTA on undersampled data is taken for one whose step has vanished | 0.5.0 | fixed |
 | [a-true-fista-was-taken-for-a-denoiser](a-true-fista-was-taken-for-a-denoiser.md) | Swings raise the closing error only beyond those of convex problems; a call after the loop still needs iterations= | 0.5.0 | fixed |
 | [a-weak-denoiser-went-unnoticed](a-weak-denoiser-went-unnoticed.md) | A FISTA with a denoiser that made it swing only late ended 1.5% off without the closing error | 0.4.0 | fixed |
 | [a-weakly-kept-result-changed](a-weakly-kept-result-changed.md) | A result changed afterwards if the wrapped function had kept a weak reference to it. | 0.3.0 | fixed |
+| [admm-was-taken-for-a-restart](admm-was-taken-for-a-restart.md) | ADMM that was declared `fixed-step` ended in the error for a restart | 0.7.0 | fixed |
 | [an-assigned-cached-property-was-not-seen](an-assigned-cached-property-was-not-seen.md) | Dataclasses that differed only in an assigned cached_property shared results | 0.5.0 | fixed |
 | [an-empty-out-tensor-raised](an-empty-out-tensor-raised.md) | `out=torch.empty(0)` raised under `wrap` | 0.3.0 | fixed |
 | [an-evicted-result-changed-a-repeat](an-evicted-result-changed-a-repeat.md) | A put could evict the result behind a near hit, whose repeat was then computed | 0.5.0 | fixed |
@@ -58,23 +63,29 @@
 | [errors-were-capped-by-the-bright-parts](errors-were-capped-by-the-bright-parts.md) | One cap, from the faintest part of each input, replaces the detectors of dim parts in users' solvers; it costs a bounded FISTA most of its hits | 0.5.0 | Replaced: Its search for the faintest part, by [be-told-the-detail](../../decisions/own-solver/be-told-the-detail.md) |
 | [every-tensor-result-was-copied](every-tensor-result-was-copied.md) | A wrapped PyTorch function took 1.10 to 1.17 times as long where reuse didn't pay | 0.3.0 | fixed |
 | [fixed-step-refuses-channels-that-it-ignored](fixed-step-refuses-channels-that-it-ignored.md) | A fixed-step program of 0.4.0 raises if its channels don't fit the input | 0.5.0 | fixed |
+| [hidden-modes-burst-under-lives](hidden-modes-burst-under-lives.md) | Truly declared gradient descent ended up to 3% off, since lives rested on the gain that the inputs had shown | 0.7.0 | fixed |
+| [hits-changed-in-a-forked-child](hits-changed-in-a-forked-child.md) | Results that a forked process was saving changed by up to 43% | 0.7.0 | fixed |
 | [hits-were-late-again-beside-a-thread](hits-were-late-again-beside-a-thread.md) | Without the patched bytecode, a wait for another thread as a lookup was entered went uncounted | 0.5.0 | fixed |
 | [in-place-calls-spoil-blends](in-place-calls-spoil-blends.md) | A call that overwrote its input made later hits up to 263% wrong, while audits reported no error. | 0.3.0 | fixed |
 | [large-chunks-overran-memory](large-chunks-overran-memory.md) | Large compressed chunks, and the many sources of a virtual scan, took memory that `plan` didn't count | 0.3.0 | fixed |
+| [linear-changed-the-layout](linear-changed-the-layout.md) | `linear` and split operators gave a function C-ordered arrays, whatever the solver's were | 0.7.0 | fixed |
 | [locations-outgrow-memory](locations-outgrow-memory.md) | A client's records of locations were outside `memory` | 0.3.0 | fixed |
 | [lookup-waits-while-memory-is-freed](lookup-waits-while-memory-is-freed.md) | A lookup stalled for a second while its client gave memory back | 0.3.0 | fixed |
+| [many-read-a-refilled-buffer-late](many-read-a-refilled-buffer-late.md) | `many` gave every location the last chunk's values if a generator refilled one buffer | 0.7.0 | fixed |
 | [measuring-raised-under-strict-numpy](measuring-raised-under-strict-numpy.md) | Under `np.seterr(all="raise")`, the search for an input's faintest part raised on an underflow | 0.5.0 | fixed |
 | [missed-lookups-kept-their-inputs](missed-lookups-kept-their-inputs.md) | A lookup that no put followed kept its input alive, beyond the client's memory | 0.5.0 | fixed |
 | [near-hits-for-unknown-solvers](near-hits-for-unknown-solvers.md) | Solvers of which nothing was declared got near hits, and some ended 2 to 6% off. | 0.3.0 | fixed |
 | [near-misses-after-a-call-without-stages](near-misses-after-a-call-without-stages.md) | After one `apply` without `stages`, near misses added a step twice. | 0.3.0 | fixed |
 | [near-misses-flush-small-results](near-misses-flush-small-results.md) | Near misses rounded results under about 1e-27 to zero, and a solve ended 33% off. | 0.3.0 | fixed |
 | [noise-passes-for-a-faint-channel](noise-passes-for-a-faint-channel.md) | A sample in a plain matrix, or a real image with complex noise, gets no hits under `"plain-fista"` | 0.3.0 | Replaced: The detection, by [channels-are-declared](../../decisions/own-solver/channels-are-declared.md) |
+| [other-threads-ended-a-solves-steps](other-threads-ended-a-solves-steps.md) | Solves in threads on one client raised `IndexError`, and a second solve's operator began at the first one's end | 0.7.0 | fixed |
 | [plain-fista-gets-the-closing-error](plain-fista-gets-the-closing-error.md) | A true plain FISTA was told on closing that it had restarted or stopped early. | 0.3.0 | fixed |
 | [planes-hid-a-light-slice](planes-hid-a-light-slice.md) | No plane of a transform shows a light slice, which ended up to 40% off; searching for it failed, and the user now declares the detail; open only for one under the solver's own rounding | 0.5.0 | Replaced: Its search, by [be-told-the-detail](../../decisions/own-solver/be-told-the-detail.md) |
 | [positional-only-location-raised](positional-only-location-raised.md) | `location=` raised `TypeError` for a function whose `location` is positional only | 0.3.0 | fixed |
 | [put-changes-tuples-and-tensors](put-changes-tuples-and-tensors.md) | `lookup` returned a tuple as one promoted array, and a tensor as an array. | 0.3.0 | fixed |
 | [put-ignored-pytorchs-settings](put-ignored-pytorchs-settings.md) | A result that was put under autocast was served to a lookup at full precision | 0.5.0 | fixed |
 | [pytorch-settings-returned-stale-results](pytorch-settings-returned-stale-results.md) | After a change of PyTorch's autocast type or default dtype `wrap` returned the old result, and version 2.3 raised | 0.4.0 | fixed |
+| [ranks-disagreed-on-omitted-options](ranks-disagreed-on-omitted-options.md) | A split operator crashed in mid-solve if one rank gave `spread=` and another did not | 0.7.0 | fixed |
 | [records-hide-attributes-from-scopes](records-hide-attributes-from-scopes.md) | Two geometries shared results if a dataclass held more than its declared fields. | 0.3.0 | fixed |
 | [records-of-two-modules-shared-results](records-of-two-modules-shared-results.md) | A record or enum counted by its class's name, without the module. | 0.5.0 | fixed |
 | [remembered-answers-outgrew-memory](remembered-answers-outgrew-memory.md) | The answers kept for repeated calls took 101 MiB under `memory=` of 16 MiB | 0.3.0 | fixed |
@@ -83,6 +94,8 @@
 | [short-and-unannounced-fistas-drifted](short-and-unannounced-fistas-drifted.md) | A true FISTA ended up to 6% off over the sample if it was short, or long and unannounced | 0.3.0 | fixed |
 | [short-calls-and-solves-are-slower](short-calls-and-solves-are-slower.md) | Open. Calls of 0.05 ms or less, and solves under a second, take over 1.05 times as long through the cache | 0.5.0 | fixed |
 | [sigpipe-ended-the-solver](sigpipe-ended-the-solver.md) | A crash of etcd or of a cache node ended every solver in which SIGPIPE had its default action. | 0.3.0 | fixed |
+| [solves-under-one-job-mixed-results](solves-under-one-job-mixed-results.md) | Two like solves under one job took each other's results where chunks moved, and changed a feature by 28% | 0.7.0 | fixed |
+| [sound-solvers-were-said-to-swing](sound-solvers-were-said-to-swing.md) | A second FISTA, a large first guess or a heavy ball ended in the error for swinging, although on course | 0.7.0 | open |
 | [steps-that-differ-by-pixel](steps-that-differ-by-pixel.md) | SIRT and FISTA drifted by 6% and more when their fixed step differed by pixel or by frequency | 0.3.0 | fixed |
 | [the-reason-for-stepping-aside-flickered](the-reason-for-stepping-aside-flickered.md) | `stepped_aside` stands until a trial hits | 0.5.0 | fixed |
 | [threads-raise-inside-the-cache](threads-raise-inside-the-cache.md) | Threads that shared an operator got `ZeroDivisionError` and `RuntimeError` from the cache. | 0.3.0 | fixed |

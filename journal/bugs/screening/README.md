@@ -4,6 +4,7 @@
 | --- | --- | --- | --- |
 | [a-decay-behind-a-board](a-decay-behind-a-board.md) | A slow change of beam is weighed against the broad part of the misfit, and the beam goes before stripes | 0.4.0 | Replaced: The decay on half turns and the lean on arcs, by [a-false-cosine-in-the-fitted-beam](a-false-cosine-in-the-fitted-beam.md) |
 | [a-drifting-monitor-hid-behind-a-lean](a-drifting-monitor-hid-behind-a-lean.md) | A monitor's own drift was believed over a full turn | 0.3.0 | fixed |
+| [a-dummy-dark-was-believed](a-dummy-dark-was-believed.md) | Darks of one value passed for measured ones and left the volume too light; every such dark is now asked about | 0.7.0 | fixed |
 | [a-false-cosine-in-the-fitted-beam](a-false-cosine-in-the-fitted-beam.md) | The views' lightest parts settle the cosine that their overlap leaves open, and a straight drift is taken out as a line | 0.4.0 | Replaced: How a lean is told from a beam, by [asking where both fit](a-lean-read-as-a-changing-beam.md) |
 | [a-false-monitor-is-believed](a-false-monitor-is-believed.md) | A beam monitor's false flicker was put into the projections, and so was a false step in noisy air | 0.3.0 | fixed |
 | [a-flicker-was-missed-beside-passing-air](a-flicker-was-missed-beside-passing-air.md) | A flicker behind a wide sample was left in if a tenth of the views showed air | 0.3.0 | Replaced: By [fitting-the-beam](../../decisions/reading/fitting-the-beam.md) |
@@ -38,6 +39,7 @@
 | [darks-of-another-exposure](darks-of-another-exposure.md) | Darks of another exposure were subtracted in silence | 0.3.0 | Replaced: Its short exposures, by [what-the-files-recorded-was-ignored](../files/what-the-files-recorded-was-ignored.md) |
 | [darks-read-as-flats](darks-read-as-flats.md) | TIFF darks among or beside the flats were neither used nor named | 0.5.0 | fixed |
 | [dead-blocks-taken-for-sample](dead-blocks-taken-for-sample.md) | Dead or masked pixels that no flat showed were solved as sample, and gaps that hid the sample passed | 0.3.0 | fixed |
+| [dead-rows-beside-a-band-were-solved](dead-rows-beside-a-band-were-solved.md) | Dead rows beside a band were solved as sample wherever a view's shift brought them in; all rows in reach are now searched | 0.7.0 | fixed |
 | [declared-fringes-passed-in-silence](declared-fringes-passed-in-silence.md) | Phase fringes spoilt a volume in silence, though the file declared the distance that makes them | 0.5.0 | open |
 | [empty-frames-of-a-compact-sample](empty-frames-of-a-compact-sample.md) | Empty projections were kept if the sample covered under a fifth of the frame | 0.3.0 | fixed |
 | [faults-that-look-like-a-sample](faults-that-look-like-a-sample.md) | Faults of the beam, the exposure or the references give a wrong volume that no screening can find | 0.3.0 | open |

@@ -7,6 +7,7 @@
 | [a-dense-part-spoils-a-wide-untilted-samples-density](a-dense-part-spoils-a-wide-untilted-samples-density.md) | Around a dense pin or core, a light, wide, untilted sample gets a wrong density | 0.3.0 | open |
 | [a-dense-pin-hid-a-light-samples-reach](a-dense-pin-hid-a-light-samples-reach.md) | Beside a dense pin, an off-centre scan lost the far part of a light sample | 0.3.0 | Replaced: Its search for a far part, by [asking-about-arcs](../../decisions/geometry/asking-about-arcs.md) |
 | [a-faint-wide-sample-passed-for-air](a-faint-wide-sample-passed-for-air.md) | Air that darkens gradually, one side first, in a frame that shows little else may be a wide sample that swings in, so the run asks | 0.4.0 | fixed |
+| [a-full-turn-cut-off-a-faint-far-part](a-full-turn-cut-off-a-faint-far-part.md) | A full turn with its axis well off the middle lost a far part that was too faint to show at the nearer edge; it is now always an offset scan | 0.7.0 | fixed |
 | [a-generous-limit-doubled-the-time](a-generous-limit-doubled-the-time.md) | Any --memory, however large, sent the planes through sockets and doubled the time of an exact solve on one machine | 0.6.0 | fixed |
 | [a-lone-sweep-started-from-its-result](a-lone-sweep-started-from-its-result.md) | A sweep replaces its initial volume last | 0.5.0 | fixed |
 | [a-region-differed-from-the-whole-volume](a-region-differed-from-the-whole-volume.md) | A region is cut from the whole solve, unless an approximation is asked for | 0.5.0 | fixed |

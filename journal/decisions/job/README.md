@@ -5,12 +5,14 @@
 | [a-command-that-only-watches](a-command-that-only-watches.md) | What still ties a job to its command, and why the screening stays there | 0.6.0 | stands |
 | [automatic-settings](automatic-settings.md) | A solve has settled when its step has shrunk to 45% of the 20th, and the TV weight is a multiple of the one that predicts a small copy's held-out views best | 0.6.0 | stands |
 | [batch](batch.md) | A batch overlaps whole jobs, each on nodes of its own, and keeps no workers or kernels | 0.4.0 | stands |
+| [comparing-requests](comparing-requests.md) | What a reader finds counts in a job's identity by default, and a volume names the digests that its release took | 0.7.0 | stands |
 | [converting-stored-jobs](converting-stored-jobs.md) | An earlier release's job is converted once and judged by a table of faults on its stored fields; its scan is never examined again | 0.6.0 | stands |
 | [demo](demo.md) | A flat scan, sized to the machine | 0.2.0 | stands |
 | [digest-on-the-nodes](digest-on-the-nodes.md) | The nodes digest the scan, and the command doesn't read it all | 0.1.0 | stands |
 | [doubtful-volumes](doubtful-volumes.md) | A doubted volume is written under another name, and a misfit near 1 beyond the flats' noise is a doubt | 0.4.0 | stands |
 | [fbp-and-try](fbp-and-try.md) | A native ramp filter, only the chosen slices in `fbp`, and one read of each column for all of a trial's axes | 0.4.0 | stands |
 | [fencing-the-output](fencing-the-output.md) | Each epoch writes a volume of its own | 0.2.0 | stands |
+| [publishing](publishing.md) | Publishers withdraw each other's claims by renames, so that one wins on any file system and none holds a lock | 0.7.0 | stands |
 | [reading-the-scan-once](reading-the-scan-once.md) | The command still screens the whole scan; a pass on the nodes was tried, and is not built | 0.4.0 | Replaced: By [screening-with-idle-nodes](screening-with-idle-nodes.md) |
 | [refilling-during-one-solve](refilling-during-one-solve.md) | A gap's two refills are made during one rough solve of 20 iterations, after a coarse solve of half the views | 0.4.0 | stands |
 | [rounding-the-set-up](rounding-the-set-up.md) | Between machines a cached job's spectra and backprojected planes travel in about 22 bits a float, which moves the volume about as much as float32's own rounding | 0.6.0 | stands |

@@ -5,6 +5,7 @@
 | [a-call-with-cold-caches](a-call-with-cold-caches.md) | A call's arithmetic on keys is native, and its digest comes from the key's pass | 0.4.0 | stands |
 | [a-common-beat](a-common-beat.md) | Ranks whose hits don't shorten their iterations hit on a common beat, and dear trials need more evidence | 0.4.0 | stands |
 | [a-hits-roofline](a-hits-roofline.md) | Memory bounds the gain on 2 ms calls, and over sockets a client spends on sharing only what a fetch could save | 0.4.0 | stands |
+| [a-solve-is-not-its-job](a-solve-is-not-its-job.md) | Clients claim their locations every 16 calls to show that one solve has the job's name, and no life begins on a path fast enough to be taken for swinging | 0.7.0 | stands |
 | [arena-and-checksum](arena-and-checksum.md) | Each client owns its memory, and verifies as it copies | 0.1.0 | stands |
 | [be-told-the-detail](be-told-the-detail.md) | Near hits need `detail=`, which caps the norm of each error; the search for an input's faintest part is gone | 0.6.0 | stands |
 | [channels-are-declared](channels-are-declared.md) | A FISTA names its channels with `channels=`, and none is detected | 0.4.0 | Replaced: By [be-told-the-detail](be-told-the-detail.md) |
@@ -14,6 +15,7 @@
 | [exact-repeats](exact-repeats.md) | Inputs that repeat within an iteration skip the gates and have their own account, and trials go to the longest waiting | 0.4.0 | stands |
 | [keywords-by-signature](keywords-by-signature.md) | A function gets `location=` and `scale=` by its signature, and an ambiguous call stops | 0.4.0 | stands |
 | [lives-under-momentum](lives-under-momentum.md) | A solver with momentum gets lives near its end while its path is smooth, and must end settled; errors count as under the longest stable step | 0.6.0 | stands |
+| [measuring-the-norm](measuring-the-norm.md) | Each location's norm is bounded by a few Lanczos probes before its first life, which costs the FISTA example its gain | 0.7.0 | stands |
 | [one-gate](one-gate.md) | Solvers that are declared by their kind get one cap on a blend's residual, in place of two sets of gates and the watch for false declarations | 0.6.0 | stands |
 | [one-pass-for-a-hit](one-pass-for-a-hit.md) | A hit reads its input once and its result once | 0.1.0 | stands |
 | [planned-lives](planned-lives.md) | A solver that declares its step gets results that serve up to four calls, under limits on the largest change of any one value | 0.6.0 | stands |

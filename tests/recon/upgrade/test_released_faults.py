@@ -58,6 +58,7 @@ def fresh(case, **options):
 
     with mock.patch.object(new_job, "make_job", without_levels):
         options |= {"out": FOLDER / "fresh.h5", "iterations": 400, "no_cache": True, "nodes": 2}
+        options["dark_path"] = "exchange/data_dark"  # the zeros of a photon counter
         return read(nearhit.reconstruct(FOLDER / scan, **given | options).volumes[0])
 
 

@@ -11,6 +11,7 @@ import numpy as np
 from msgspec.structs import replace
 
 from nearhit.checks.instrument import corrected
+from nearhit.checks.screening.dark_questions import with_a_counters_darks_named
 from nearhit.cluster.resources import machine_cores
 from nearhit.errors import NearhitError
 from nearhit.lamino.solver.shades import Shades, measure_shades
@@ -39,7 +40,8 @@ class Rescreened(NamedTuple):
 def rescreened(scan: Scan, spec: JobSpec) -> Rescreened:
     asked, theirs = spec.request, scan.with_corrections(spec.source.corrections or Corrections())
     try:
-        ours = corrected(scan, asked.checks, aligns=asked.aligns, tilt=asked.tilt)
+        ours = with_a_counters_darks_named(scan)
+        ours = corrected(ours, asked.checks, aligns=asked.aligns, tilt=asked.tilt)
         fault = _difference(theirs, without_log_bias(ours))
     except NearhitError as refusal:
         return Rescreened(f"a new job would stop: {refusal}")
