@@ -33,6 +33,7 @@ IN_THE_README = {
     "A job of 0.3.0 or earlier": "recon/upgrade/test_released_0_2_0",
     "Your own FISTA": "cache/test_amplified_errors",
     "A falsely declared solver": "cache/test_families",
+    "A restored registry": "recon/recovery/test_restored_under_a_job",
 }
 IN_THE_LIMITS = {
     "Sound scans that are stopped": """
@@ -43,8 +44,9 @@ IN_THE_LIMITS = {
     """,
     "Stops, delays and lost hits": """
         cache/test_bright_parts cache/test_deadline cache/test_flushed_results
-        cache/test_large_arguments cache/test_on_course cache/test_stepping_aside
-        cache/test_tiny_calls lamino/test_shades recon/command/test_stalled_thread
+        cache/test_large_arguments cache/test_on_course cache/test_separate_solves
+        cache/test_stepping_aside cache/test_tiny_calls
+        lamino/test_shades recon/command/test_stalled_thread
         recon/recovery/test_stop_signal recon/room/test_planned_buffers recon/room/test_stragglers
         recon/volumes/test_cached_jobs recon/volumes/test_off_centre
     """,
