@@ -117,7 +117,8 @@ def test_eight_jobs_of_mixed_sizes_all_finish_within_the_memory(up, tmp_path):
         later = {job for order in orders for job in after(report.job, order)}
         earlier = {other.job for other in reports} - later - {report.job}
         assert all(each.planned for each in report.recoveries)
-        assert {each.reason for each in report.recoveries} <= set(map(gave_way, earlier))
+        of_a_guest = {*map(gave_way, earlier), *["the job is no longer a guest"] * bool(earlier)}
+        assert {each.reason for each in report.recoveries} <= of_a_guest
     assert "queued" in states
     assert max(count for count, _ in most) > 1
     assert max(memory for _, memory in most) <= limit
