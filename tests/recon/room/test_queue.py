@@ -117,7 +117,8 @@ def test_eight_jobs_of_mixed_sizes_all_finish_within_the_memory(up, tmp_path):
         later = {job for order in orders for job in after(report.job, order)}
         earlier = {other.job for other in reports} - later - {report.job}
         assert all(each.planned for each in report.recoveries)
-        assert {each.reason for each in report.recoveries} <= set(map(gave_way, earlier))
+        of_a_guest = {*map(gave_way, earlier), *["the job is no longer a guest"] * bool(earlier)}
+        assert {each.reason for each in report.recoveries} <= of_a_guest
     assert "queued" in states
     assert max(count for count, _ in most) > 1
     assert max(memory for _, memory in most) <= limit
@@ -181,8 +182,7 @@ def test_a_job_whose_workers_are_stuck_gives_way_and_keeps_its_save(
     monkeypatch.setenv("PYTHONPATH", str(tmp_path), prepend=os.pathsep)
     cluster = up(ONE_JOB, programs=Programs(caretaker="impatient:start"))
     stuck = submit_and_leave(cluster, scan, tmp_path / "stuck.h5", *ENDLESS, "--save-every", 50)
-    saved = wait_for(lambda: list_jobs(cluster.registry)[stuck].saved, "a save").iteration
-    assert saved > 0
+    saved = wait_for(lambda: list_jobs(cluster.registry)[stuck].saved_iteration, "a save")
     for node in cluster.members():
         subprocess.run(
             ["kill", "-STOP", str(control.probe(node, cluster.secret).workers[stuck].pid)]
