@@ -33,8 +33,8 @@ def draw(seed: int) -> tuple[Case, str]:
         return values[rng.integers(len(values))]
 
     sample, route, size = one_of(*_SAMPLES), one_of(*_ROUTES), one_of(160, 192, 256)
-    drawn = {"dose": between(200, 3e6), "angles": round(between(16, 200)), "seed": seed}
-    drawn["arc"] = one_of(360, 360, 180, 120)
+    drawn = {"dose": between(200, 3e6), "angles": round(size * between(0.3, 1)) + 1, "seed": seed}
+    drawn["arc"] = one_of(360, 180)
     if sample in ("pins", "specks"):
         drawn |= {"bright": one_of(between(10, 250), between(10, 250), 1e6)}  # the last is in air
         drawn |= {"markers": round(between(1, 60)), "marker_radius": between(0.5, 2.5) / size}
@@ -44,6 +44,7 @@ def draw(seed: int) -> tuple[Case, str]:
         drawn["contrast"] = between(0.02, 0.5)
     if route in _HALVES:
         drawn |= {"tilt": one_of(10, 20, 35), "slices": 64, "iterations": one_of(60, 80, 120)}
+        drawn["angles"] = max(drawn["angles"], size // 2)
     else:
         drawn |= {"tilt": one_of(5, 8, 12, 20, 30, 45), "slices": one_of(32, 48, 64)}
         drawn |= {"tv": one_of(1, 1, 0.3), "iterations": one_of(80, 80, 120, 200)}

@@ -107,7 +107,7 @@ def test_a_solve_is_exact_if_only_the_cache_would_push_it_onto_the_disk(
 ):
     monkeypatch.setattr("nearhit.arrays.solving.machine_cores", lambda: 3)
     monkeypatch.delenv(ALWAYS_CACHE_VARIABLE)
-    g = nearhit.Geometry(np.arange(0, 360, 30), 20, (60, 320), 128)
+    g = nearhit.Geometry(np.arange(160) * 2.25, 20, (60, 320), 128)
     frames = nearhit.Projector(g).forward(
         np.pad(np.full((40, 100, 100), 0.01), [(44,), (110,), (110,)])
     )

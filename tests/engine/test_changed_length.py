@@ -64,7 +64,7 @@ def test_a_resume_just_before_the_end_leaves_no_larger_error():
 )
 def test_solves_whose_faint_features_rounding_moved_are_exact(changes, exact_on, monkeypatch):
     monkeypatch.delenv(ALWAYS_CACHE_VARIABLE, raising=False)
-    case = Case("beads", 320, slices=64, angles=60, tilt=45, bright=20, contrast=0, dose=1.5e6)
+    case = Case("beads", 320, slices=64, angles=160, tilt=45, bright=20, contrast=0, dose=1.5e6)
     trial = Trial(replace(case, **changes))
     for route in Form.INCREMENTS, Form.LEDGERS:
         is_exact = choose_form(trial.problem(auto=True), trial.survey, route) is Form.EXACT

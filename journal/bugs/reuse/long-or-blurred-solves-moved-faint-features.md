@@ -1,5 +1,5 @@
 ---
-summary: Cached solves under a blur, of many hundreds of iterations, or of a few noisy views changed faint features by up to 43%
+summary: Cached solves under a blur, of many hundreds of iterations, or of few views changed faint features by up to 43%
 status: fixed
 release: 0.7.0
 ---
@@ -11,6 +11,7 @@ release: 0.7.0
 |---|---|---|
 | 800 to 1,100 iterations | 55% | 43% |
 | 9 to 57 views, with noise over 3% of the peak | 16% | 9% |
+| 43 views of three pins, in the air beside their plate | 20%, and in half floats 41% | |
 
 **Cause.** The rule listed what was known to be unsafe, and knew none of these. In the long solves the harm comes from the later cached iterations: three scans that foresaw 12 to 25% had 2 to 4% when they went on exactly after 120, as much as from the data term's last bit.
 We guess that the kept gradient gathers single precision's errors, but did not trace it.

@@ -28,9 +28,11 @@ Where that passed 6%, 150 features were put on the worst spots and *measured*. G
 | Pins and grains in air | 50 | 1.3% | 15% | 9% | Finer rounding beside any gaps |
 | Fresh seeds within the spans so far, all edges combined | 244 | 1.5% | 7% | 5% | |
 | The same in air | 24 | 0.9% | 3% | | |
-| The same, with spots in air counted too | 165 | | 18% and 17% without a tilt; 8 and 9% in noise without the floor | | A tilt of at least 5°, even under `--cache on`. Without the floor, a fifth of the noise |
+| The same, with spots in air counted too | 173 | | 18% and 17% without a tilt; 8 and 9% in noise without the floor | | A tilt of at least 5°, even under `--cache on`. Without the floor, a fifth of the noise |
+| The same, with new seeds | 169 | | 19% on a disk and 41% in half floats, beside three pins seen in 43 views. Between machines, 20% | | No few views or short arcs at any noise, and half floats need a view for every two columns |
 
 `benchmarks/reuse/edges.py` is the last search, and [the manual](../../../docs/performance/reuse.md#at-the-edges-of-the-covered-ranges) has its result on the final spans.
+Those pins' worst spots lay in air: in the plate they foresaw 2 to 6%, and with 96 views at most 6% anywhere.
 Both untilted scans had dropped their debts, which we first blamed. But without a drop they foresaw 20% and 8%, and from the data term's last bit 4% and 6%.
 
 ## What was rejected
@@ -47,7 +49,7 @@ The limit is 0.2% of the mean shade. Ordinary grains have 0.05 to 0.15% at 10,00
 
 | Newly exact | Time |
 |---|---|
-| `--detector-blur`, a `--weighting` over 0.5, a TV weight of 0.1 to 0.3, over 200 iterations, `--approximate-region`, noisy scans of few views or without the floor, `--cache on` under 5° of tilt, sparse markers, wire bundles, and grains under about 6,000 photons | Eight times the bytes between machines, which made the main job 3.6 times as long. On one machine, 1.15 times |
-| On one machine only: `--allow-negative`, a tilt under 10°, over 120 iterations, a range of 12 to 14, and grains or a small sample in air | 1.15 times |
+| `--detector-blur`, a `--weighting` over 0.5, a TV weight of 0.1 to 0.3, over 200 iterations, `--approximate-region`, few views, arcs under half a turn, noisy scans without the floor, `--cache on` under 5° of tilt, sparse markers, wire bundles, and grains under about 6,000 photons | Eight times the bytes between machines, which made the main job 3.6 times as long. On one machine, 1.15 times |
+| On one machine only: fewer views than half the columns, `--allow-negative`, a tilt under 10°, over 120 iterations, a range of 12 to 14, and grains or a small sample in air | 1.15 times |
 
 Simulated chips of 256 to 2,048 columns have ranges of 8.6 to 9.5, tissue 6 to 7.5, and wide sheets 4 to 6. They keep the cache everywhere. Particles, at 12 to 14, and ordinary grains keep it between machines.

@@ -85,7 +85,7 @@ def solve(
     Under 5° of tilt, a wide sample raises `OpenQuestions` unless it has its `sample_width`.
     Neither the frames nor the geometry are screened. The solve uses all of this process's cores.
     What does not fit in `memory`, by default all that is free, is kept in files in `work_dir`.
-    With `device="cuda"` it also uses the first GPU. That has not yet run on one, but only emulated.
+    With `device="cuda"` it also uses the first GPU.
     """
     if device not in ("cpu", "cuda"):
         raise BadArgument(f'device must be "cpu" or "cuda", not {device!r}')

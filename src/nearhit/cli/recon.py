@@ -40,7 +40,7 @@ _SLICES = (
 )
 _DEVICE = (
     "cuda: each node solves on an NVIDIA GPU, and a private cluster has one unless --nodes asks "
-    "for more. It has not yet run on a GPU, but only in emulation."
+    "for more."
 )
 _CACHE = (
     "auto: reuse results where that is safe and saves time. on: wherever it is safe. "

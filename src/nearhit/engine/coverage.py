@@ -42,9 +42,11 @@ ROUNDING: Mapping[str, Span] = {
     "range_if_steep": Span(0, 12, _BESIDE_DENSE_PARTS),
     "hidden": Span(0, 0.002, "in a light body that the noise or the dense parts may hide"),
     "lightest_part": Span(0, 1),
+    "lacks_views": Span(False, False, "with so few views, or under half a turn"),
+    "views_per_column": Span(0, math.inf),
     "tv_weights": Span(0.3, DEFAULT_TV_WEIGHT, "at a --tv-weight over 1 or under 0.3"),
     "tv_strength": Span(0, 0.1, "in so noisy a scan"),
-    "tv_strength_if_loose": Span(0, 0.02, "in a noisy scan that lacks views or the floor at zero"),
+    "tv_strength_without_floor": Span(0, 0.02, "in a noisy scan under --allow-negative"),
     "weighting": Span(DEFAULT_WEIGHTING, DEFAULT_WEIGHTING, "at any --weighting but 0.5"),
     "blur": Span(0, 0, "under --detector-blur"),
     "rim": Span(0, 0, "under --detector-blur"),
@@ -60,6 +62,7 @@ HALF_FLOATS: Mapping[str, Span] = {
     **ROUNDING,
     "tilt": Span(9.5, 35.5),
     "range": Span(0, 12),
+    "views_per_column": Span(0.5, math.inf),
     "hidden": Span(0, 0),
     "lightest_part": Span(0.04, 1),
     "tv_weights": Span(DEFAULT_TV_WEIGHT, DEFAULT_TV_WEIGHT),
@@ -77,17 +80,18 @@ def values_of(problem: Problem, survey: Survey, is_approximate: bool = False) ->
     fields, shades = asdict(problem), survey.shades
     tilt, densest = abs(math.degrees(problem.geometry.tilt)), max(shades.densest, shades.sharpest)
     unevenness = _share(densest, shades.faintest)
-    is_loose = lacks_views(problem.geometry) or not problem.nonnegative
     return {
         **asdict(fields.pop("geometry")),
         **fields,
         "tilt": tilt,
+        "views_per_column": len(problem.geometry.angles) / problem.geometry.width,
         "range": unevenness,
         "range_if_steep": unevenness * (tilt > _STEEP),
         "hidden": shades.hidden and _share(shades.hidden, shades.mean),
         "lightest_part": shades.lightest_part,
         "tv_strength": (strength := tv_strength(survey, problem.tv_weights)),
-        "tv_strength_if_loose": strength * is_loose,
+        "tv_strength_without_floor": strength * (not problem.nonnegative),
+        "lacks_views": lacks_views(problem.geometry),
         "is_approximate": is_approximate,
     }
 

@@ -28,7 +28,7 @@ def solve(folder, name="volume.h5", **options):
 
 
 def write(folder, size, **scan):
-    case = Case(size=size, slices=20, markers=6, marker_radius=0.01, **{"angles": 32} | scan)
+    case = Case(size=size, slices=20, markers=6, marker_radius=0.01, **{"angles": size // 2} | scan)
     write_scan(simulator_of(case), folder / "scan.h5")
 
 
@@ -119,7 +119,7 @@ def test_such_a_volume_is_labelled_as_exact(name, tmp_path):
 
 @pytest.mark.parametrize(
     ("scan", "memory"),
-    [({}, None), ({"dose": 100, "angles": 96}, None), ({"bright": 5, "dose": 1e6}, "1G")],
+    [({}, None), ({"dose": 100}, None), ({"bright": 5, "dose": 1e6}, "1G")],
     ids=["usual", "noisy", "light markers over sockets"],
 )
 def test_other_jobs_keep_the_cache(scan, memory, tmp_path, monkeypatch):
