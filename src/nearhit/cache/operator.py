@@ -14,7 +14,7 @@ from nearhit.cache.local.metadata import Metadata
 from nearhit.cache.operator_entries import OperatorEntries, is_past
 from nearhit.cache.policy.declaration import Declaration
 from nearhit.cache.solve.batch_clock import BatchClock
-from nearhit.cache.solve.direct import Direct
+from nearhit.cache.solve.direct import LARGE, Direct
 from nearhit.cache.solve.driver import Driver, Hit
 from nearhit.cache.solve.inputs import RawInput
 from nearhit.cache.solve.pending import Pending
@@ -37,6 +37,7 @@ class Operator:
         self._direct = Direct(self._entries, self._driver.pass_up)
         # Where only identical inputs hit, a solve adds nothing but the cost rule.
         self._gated = declared.gated or (declared.checked and context.iterations is not None)
+        self._is_in_solve = context.iterations is not None
 
     def wrap(self, function: Callable[..., Any], copy: bool = True) -> Callable[..., Any]:
         """`function`, with results reused where that is safe and pays.
@@ -51,7 +52,7 @@ class Operator:
     def put(self, x: Any, y: Any, location: Hashable = None, scale: float | None = None) -> bool:
         """Store a copy of `y` as the result for `x`. False if the cache did not take it."""
         request, result = RawInput.of(x, location, scale), check_result(y, "the result")
-        return (self._pending if self._gated else self._direct).put(request, result)
+        return (self._pending if self._is_gated(request) else self._direct).put(request, result)
 
     @untraced
     def putting(
@@ -78,7 +79,9 @@ class Operator:
         self, x: Any, like: Metadata, location: Hashable, scale: float | None
     ) -> Iterator[np.ndarray]:
         request = RawInput.of(x, location, scale)
-        with (self._pending if self._gated else self._direct).putting(request, like) as y:
+        with (self._pending if self._is_gated(request) else self._direct).putting(
+            request, like
+        ) as y:
             yield y
         y.flags.writeable = False
 
@@ -105,7 +108,7 @@ class Operator:
             return eagerly(Operator.lookup)(self, x, location, scale, copy)
         started = entered(started)
         request = RawInput.of(x, location, scale)
-        if self._gated:
+        if self._is_gated(request):
             result, hit = self._pending.look_up(started, request, copy)
             del x, request
             if hit and is_past(hit.due):
@@ -140,7 +143,7 @@ class Operator:
         locations = [None] * len(xs) if locations is None else locations
         if len(locations) != len(xs):
             raise NearhitError(f"{len(xs)} inputs were given with {len(locations)} locations")
-        if self._gated:
+        if self._gated or (len(xs) and self._is_gated(RawInput.of(xs[0], locations[0], scale))):
             results, found, due = self._look_up_in_turn(started, xs, locations, scale, copy)
             del xs
             if found and is_past(due):
@@ -172,15 +175,25 @@ class Operator:
             if results and not clock.can_take_on(request.size):
                 self._pending.leave_out(locations[len(results) :])
                 break
-            result, hit = self._pending.look_up(hurried if hits else started, request, copy)
+            result, hit = self._pending.look_up(
+                hurried if hits else started, request, copy, bool(results)
+            )
             results.append(result)
             if hit:
                 hits.append(hit)
         self._entries.count_late(left := len(xs) - len(results))
         return results + [None] * left, hits, clock.due
 
+    def _is_gated(self, request: RawInput) -> bool:
+        """Whether a call goes the way of `wrap`'s, which has the cost rule.
+
+        Small inputs that need no gate go straight to the store, where a batch shares round trips.
+        """
+        may_lose = self.context.cost_rule and (self._is_in_solve or self._direct.keeps_missing)
+        return self._gated or (may_lose and request.location is not None and request.size >= LARGE)
+
     def next_iteration(self) -> None:
-        self._gated = self.declared.checked
+        self._gated, self._is_in_solve = self.declared.checked, True
         self._direct.next_iteration()
         self._pending.next_iteration()
         self._driver.next_iteration()

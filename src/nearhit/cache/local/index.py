@@ -22,6 +22,9 @@ MAX_LIMIT = 64
 _PARTS = 251  # dictionaries that ids, and buckets, are spread over
 _RUN = 256  # consecutive ids, or arrivals, that share a dictionary
 _FEW = 16  # entries of a bucket that are compared one by one
+_EFFORT, _LEAST_EFFORT = 1024, 8
+"""Keys that a search compares whole, in all and at least for each that it looks for. Each takes up
+to half a microsecond, and heads rule none out where the inputs have a common part."""
 _HEAD, _BLOCK = 16, 64  # as in _scan.c
 _NO_PART: dict[int, Any] = {}
 _EMPTY_BLOCK = array("f", [math.nan] * _HEAD * _BLOCK).tobytes()
@@ -147,11 +150,15 @@ class Index:
         limit: int,
         without: Unreachable | None = None,
     ) -> list[list[Entry]]:
-        """For each key, its buckets' entries within its radius: nearest, then newest, first."""
+        """For each key, its buckets' entries within its radius: nearest, then newest, first.
+
+        Among very many similar keys, it may miss any whose head differs from the key's.
+        """
         if not (probes and self._count):
             return [[] for _ in probes]
         parts, found, flat = self._buckets, [], memoryview(keys).cast("B")
         size, last, searched = len(flat) // len(probes), None, list[Any]()
+        effort = max(_EFFORT // len(probes), _LEAST_EFFORT)
         for row, (names, radius) in enumerate(zip(probes, radii, strict=True)):
             if names != last:
                 searched, last = [], names
@@ -159,10 +166,10 @@ class Index:
                     if bucket := parts.get(name % _PARTS, _NO_PART).get(name):
                         searched.append(bucket.searched)
             key = flat[row * size : (row + 1) * size]
-            near = nearest(searched, key, radius, limit)
+            near = nearest(searched, key, radius, limit, effort)
             if without and any(map(without.holds, near)):
                 if len(near) == limit:  # they may be hiding others
-                    near = nearest(searched, key, radius, MAX_LIMIT)
+                    near = nearest(searched, key, radius, MAX_LIMIT, _EFFORT)
                 if len(near) == MAX_LIMIT and all(map(without.holds, near)):
                     near = [entry for name in names for entry in self.items(name, self._count)]
                 near = within(filterfalse(without.holds, near), key, radius, limit)

@@ -1,13 +1,16 @@
 /* The exact search for the nearest keys. `index.py` describes the buckets that it reads. */
 #include "native.h"
 
-enum { HEAD = 16, BLOCK = 64, MAX_LIMIT = 64 };
+enum { HEAD = 16, BLOCK = 64, MAX_LIMIT = 64, MOST_EFFORTS = 8 };
 static PyObject *key_name, *order_name;
 
 /* One search: the best matches so far, in order, and the square that another must be within. */
 typedef struct {
     const float *key;
     Py_ssize_t width, limit, found;
+    /* Keys that it has compared whole. From `effort` on it looks only for equal ones, and even that
+     * ends, since the keys of inputs with few values can all have one head. */
+    Py_ssize_t compared, effort;
     double bound;
     struct Match {
         PyObject *entry;
@@ -66,9 +69,13 @@ ALSO_FOR("avx2") static void scan(Search *search, PyObject *entries, const float
             }
         }
         for (int i = 0; i < BLOCK && near; i++) {
-            PyObject *slot = partial[i] <= bound ? PyLong_FromSize_t(block * BLOCK + i) : NULL;
+            if (!(partial[i] <= bound)) continue;
+            PyObject *slot = PyLong_FromSize_t(block * BLOCK + i);
             if (slot) consider(search, PyDict_GetItem(entries, slot));
             Py_XDECREF(slot);
+            if (++search->compared < search->effort) continue;
+            if (search->compared / MOST_EFFORTS >= search->effort) return;
+            search->bound = Py_MIN(search->bound, 0), bound = 1e-36;
         }
     }
 }
@@ -78,7 +85,9 @@ static PyObject *nearest(PyObject *self, PyObject *args) {
     Py_buffer BORROWED(key);
     Search search;
     double radius;
-    if (!PyArg_ParseTuple(args, "Oy*dn", &buckets, &key, &radius, &search.limit)) return NULL;
+    search.compared = 0, search.effort = PY_SSIZE_T_MAX;
+    if (!PyArg_ParseTuple(args, "Oy*dn|n", &buckets, &key, &radius, &search.limit, &search.effort))
+        return NULL;
     if (search.limit < 1 || search.limit > MAX_LIMIT)
         return PyErr_Format(PyExc_ValueError, "a search needs a limit of 1 to %d", MAX_LIMIT);
     if ((!key_name && !(key_name = PyUnicode_InternFromString("key_bytes"))) ||

@@ -16,6 +16,7 @@ from nearhit.cache.local.entry import Entry, spans
 from nearhit.cache.local.own_entries import OwnEntries
 from nearhit.cache.policy.budget import LossBudget
 from nearhit.cache.remote.background import can_afford, charged, in_background, until_beat
+from nearhit.cache.remote.backlog import Backlog
 from nearhit.cache.remote.news import News
 from nearhit.cache.remote.shard_ring import Ring, ShardRing
 from nearhit.cache.remote.transport import protocol
@@ -23,6 +24,7 @@ from nearhit.cache.remote.transport.peers import Call, Peer, exchange
 from nearhit.cache.remote.transport.protocol import INLINE, LINGER, RENEWAL
 
 _BATCH = 128
+_MOST_REMOVALS = 1 << 14  # that may wait. A key that stays costs a miss, until its shard evicts it
 _PATIENCE = 0.5
 _SHORTEST_WAIT, _LONGEST_WAIT = 0.01, 0.25
 _SHARE = 0.0075  # of the time that its entries took to compute
@@ -30,6 +32,10 @@ _WAITING_WORTH = 1.0  # seconds of computing that a second with no new entry cou
 _DUTY = 0.01  # the share of a core that publishing aims to stay under
 _PAYING_DUTY = 0.04  # the same, while other clients' entries are hitting
 _FADING = 0.8  # of the difference, in each round without such a hit
+
+
+_Removal = tuple[int, bytes, int]
+"""An entry's bucket, table and id."""
 
 
 def sealed(entry: Entry, own_entries: OwnEntries) -> Entry:
@@ -65,8 +71,10 @@ class Publisher:
         self._placement = placement
         self._own_entries = own_entries
         self._ring = placement.ring
-        self._added: deque[Entry] = deque()
-        self._removed: deque[Entry] = deque()
+        self._added = Backlog(own_entries)
+        self._parked: dict[Peer, Backlog] = defaultdict(lambda: Backlog(own_entries))
+        """What silent shards are to get. Trying it in every round would take the solver's core."""
+        self._removed: deque[_Removal] = deque(maxlen=_MOST_REMOVALS)
         self._heard_at: dict[Peer, float] = {}  # by each shard that holds keys of this client's
         # Keys that each had ever evicted: at its last answer, and when it last lacked none of ours.
         self._evicted: dict[Peer, int] = {}
@@ -80,15 +88,15 @@ class Publisher:
 
     @property
     def backlog(self) -> int:
-        return len(self._added)
+        return len(self._added) + sum(map(len, list(self._parked.values())))
 
     def add(self, entries: Sequence[Entry]) -> None:
-        self._added.extend(entries)
+        self._added.add(entries)
         self._last_put = time.monotonic()
         self.start()
 
     def remove(self, entry: Entry) -> None:
-        self._removed.append(entry)
+        self._removed.append((entry.bucket, entry.table, entry.id))
         if entry.holder is not self._own_entries.arena.holder:
             self._tell_removed(entry)
         self.start()
@@ -132,7 +140,7 @@ class Publisher:
             self._wake.wait(pause if pause < _LONGEST_WAIT else until_beat(pause, self._job))
             self._wake.clear()
             # Or the last entries would never be sent, and one that only hits would get no news.
-            if (self._added and self._last_put < slept_at) or self._news.is_wanted:
+            if (self.backlog and self._last_put < slept_at) or self._news.is_wanted:
                 self.budget.record(_WAITING_WORTH * (time.monotonic() - slept_at))
             with self._progress:
                 self._rounds += 1
@@ -160,24 +168,24 @@ class Publisher:
             self._ring = ring
         is_thorough = bool(self._flushing) or time.monotonic() - self._renewed_at > RENEWAL
         all_answer = self._keep_keys_alive(ring, is_thorough)
-        failed: list[Entry] = []
+        for shard in [each for each in self._parked if each not in ring.peers or each.ready(True)]:
+            self._added.put_back(self._parked.pop(shard))
+        for backlog in (self._added, *self._parked.values()):
+            backlog.prune()
         additions, removals = len(self._added), len(self._removed)
-        take = self._added.popleft if self._flushing else self._added.pop
-        asks = self._news.is_wanted
-        while (additions > 0 or removals > 0 or asks) and self._may_send():
-            added = [take() for _ in range(min(additions, _BATCH))]
+        asks, newest = self._news.is_wanted, not self._flushing
+        while (additions or removals or asks) and ring.peers and self._may_send():
+            added = self._added.take(count := min(additions, _BATCH), newest)
             removed = [self._removed.popleft() for _ in range(min(removals, _BATCH))]
-            additions, removals = additions - len(added), removals - len(removed)
-            added = sorted((entry for entry in added if entry.stored), key=lambda entry: entry.id)
+            additions, removals = additions - count, removals - len(removed)
             with nullcontext() if self._flushing else charged(self.budget):
                 news, asks = self._news.requests(ring) if asks else {}, False
-                failed += self._send(ring, added, removed, news) if ring.peers else added
+                self._send(ring, sorted(added, key=lambda entry: entry.id), removed, news)
+            if newest:
+                self._added.prune()
+                additions = min(additions, len(self._added))
             time.sleep(0)  # lets a lookup have the interpreter
-        self._added.extendleft(failed)
-        if len(self._added) > 2 * len(self._own_entries.index) + _BATCH:
-            oldest = [self._added.popleft() for _ in range(len(self._added))]
-            self._added.extendleft(entry for entry in reversed(oldest) if entry.stored)
-        is_sent = all_answer and not (failed or additions or removals)
+        is_sent = all_answer and not (self._parked or additions or (removals and ring.peers))
         is_sent = is_sent and self._placement.is_shared(ring)
         return is_sent and is_thorough and self._queue_evicted(ring)
 
@@ -220,7 +228,7 @@ class Publisher:
                     return False
                 if lost := set(call.reply.ids):
                     lacking.add(call.peer)
-                    self._added.extend([entry for entry in some if entry.id in lost])
+                    self._added.add([entry for entry in some if entry.id in lost])
         self._checked = {peer: count for peer, count in evicted.items() if peer not in lacking}
         return not lacking
 
@@ -245,21 +253,26 @@ class Publisher:
             buckets = [entry.bucket for entry in entries]
             before = old.owners(buckets) if old.peers else [None] * len(buckets)
             moves = zip(entries, before, new.owners(buckets), strict=True)
-            self._added.extend([entry for entry, was, now in moves if was is not now])
+            self._added.add([entry for entry, was, now in moves if was is not now])
             time.sleep(0)
 
     def _send(
-        self, ring: Ring, added: list[Entry], removed: list[Entry], news: dict[Peer, protocol.Since]
-    ) -> list[Entry]:
-        owners = ring.owners([entry.bucket for entry in added + removed])
+        self,
+        ring: Ring,
+        added: list[Entry],
+        removed: list[_Removal],
+        news: dict[Peer, protocol.Since],
+    ) -> None:
+        owners = ring.owners([entry.bucket for entry in added] + [each[0] for each in removed])
         batches: dict[Peer, protocol.Publish] = defaultdict(
             lambda: protocol.Publish(self._job, [], [])
         )
         for entry, owner in zip(added, owners, strict=False):
             batches[owner].added.append(sealed(entry, self._own_entries))
-        for entry, owner in zip(removed, owners[len(added) :], strict=True):
-            batches[owner].removed.append((entry.table, entry.id))
+        for (_, table, number), owner in zip(removed, owners[len(added) :], strict=True):
+            batches[owner].removed.append((table, number))
         for owner, since in news.items():
             batches[owner].since = since
-        unheard = self._exchange([Call(peer, batch) for peer, batch in batches.items()])
-        return [entry for entry, owner in zip(added, owners, strict=False) if owner in unheard]
+        for shard in self._exchange([Call(peer, batch) for peer, batch in batches.items()]):
+            if batches[shard].added:
+                self._parked[shard].add(batches[shard].added)

@@ -9,12 +9,12 @@ import logging
 import math
 import threading
 import time
-from collections import deque
 from collections.abc import Callable, Sequence
 
 from nearhit.cache.local.entry import Entry, Holder, end_of
 from nearhit.cache.local.index import Index
 from nearhit.cache.local.own_entries import OwnEntries
+from nearhit.cache.remote.backlog import Backlog
 from nearhit.cache.remote.publisher import sealed
 from nearhit.cache.remote.seats import Seats
 from nearhit.cache.remote.shard_ring import ShardRing
@@ -54,8 +54,7 @@ class Tenancy:
         self._home: Peer | None = None
         self._seats: Seats | None = None
         self._reported = 0  # bytes in use
-        self._unlisted: deque[Entry] = deque()
-        self._listed: deque[Entry] = deque()
+        self._unlisted, self._listed = Backlog(own_entries), Backlog(own_entries)
         self._estates: dict[Holder, list[Entry]] = {}  # each in order of where its entries end
         self._refused = 0  # bytes of the last entry that there was no room to inherit
         self._lock = threading.Lock()
@@ -103,7 +102,7 @@ class Tenancy:
             self._seats.close()
 
     def add(self, entries: Sequence[Entry]) -> None:
-        self._unlisted.extend(entries)
+        self._unlisted.add(entries)
 
     def forget(self, entry: Entry) -> None:
         if self._lock.acquire(blocking=False):  # or else at its next failure
@@ -116,8 +115,7 @@ class Tenancy:
         try:
             home = self._placement.peers.get(self._holder.node)
             if home is not self._home:  # a new cache process knows nothing
-                self._unlisted.extend(self._listed)
-                self._listed.clear()
+                self._unlisted.put_back(self._listed)
             if home is not None and (home is not self._home or not leaving):
                 self._send_report(home, deadline, published, False)
             if self._home is not None:
@@ -128,9 +126,7 @@ class Tenancy:
                     patience = deadline - time.monotonic()
                     self._leave_small_results(home, patience)
                     self._send_report(home, time.monotonic() + patience, published, True)
-            if len(self._unlisted) > 2 * len(self._own_entries.index) + _REVIEWED:
-                waiting = [self._unlisted.popleft() for _ in range(len(self._unlisted))]
-                self._unlisted.extend(entry for entry in waiting if entry.stored)
+            self._unlisted.prune()
         finally:
             self._lock.release()
 
@@ -172,20 +168,19 @@ class Tenancy:
         adding, listed = len(self._unlisted), self._listed
         reviewing = len(listed) if thorough else min(len(listed), 2 * adding + _REVIEWED)
         while adding or reviewing:
-            new = [self._unlisted.popleft() for _ in range(min(adding, protocol.MOST_KEYS))]
-            old = [listed.popleft() for _ in range(min(reviewing, protocol.MOST_KEYS))]
-            adding, reviewing = adding - len(new), reviewing - len(old)
+            new = self._unlisted.take(min(adding, protocol.MOST_KEYS))
+            old, gone = listed.take_with_gone(min(reviewing, protocol.MOST_KEYS))
+            adding, reviewing = (max(each - protocol.MOST_KEYS, 0) for each in (adding, reviewing))
             # The index has all of a small entry that has been published.
-            new = [e for e in new if e.stored and (e.size > protocol.INLINE or not e.published)]
+            new = [e for e in new if e.size > protocol.INLINE or not e.published]
             for entry in new:
                 entry.seal = entry.description_sum()
-            gone = {entry.id for entry in old if not entry.stored}
-            change = protocol.Listing(self._holder.arena, new, list(gone))
+            change = protocol.Listing(self._holder.arena, new, gone)
             if (new or gone) and _ask(home, change, deadline) is None:
-                self._unlisted.extend(new)
-                listed.extend(old)
+                self._unlisted.add(new)
+                listed.add(old, gone)
                 return
-            listed.extend(entry for entry in old + new if entry.id not in gone)
+            listed.add(old + new)
 
     def _leave_small_results(self, home: Peer, patience: float) -> None:
         """Whole, so that the node can give them to a new shard without keeping the arena."""

@@ -13,7 +13,7 @@ from collections import OrderedDict, deque
 from collections.abc import Callable, Hashable, Iterator
 from typing import Any
 
-from nearhit.cache.context import Context
+from nearhit.cache.context import UNCHARGED, Context
 from nearhit.cache.policy.budget import (
     LONG_TRIAL,
     LOSS_SHARE,
@@ -73,6 +73,7 @@ class Admission:
         self.places: OrderedDict[Site, Location] = OrderedDict()
         self._store, self._uncharged = context.store, context.uncharged_locations
         self._charged = 0  # of the places
+        self._most_unknown = self._room_for_unknown()
         self.told = False  # whether the caller marks its iterations
         self.iteration = 0
         self.round = 0  # counts only the iterations that had a call
@@ -119,7 +120,8 @@ class Admission:
             waited = self._last_unknown.get(site, 0)
             if self.told and not (repeats or (self._starts >= 1 and waited >= self._turn)):
                 self.counts.bypassed += 1
-                self._unknown[site] = waited + 1
+                if len(self._unknown) < self._most_unknown:
+                    self._unknown[site] = waited + 1
                 return None
             with self.lock:
                 if (place := self.place(site, unplaced)) is None:
@@ -304,6 +306,11 @@ class Admission:
             self._store.charge(_LOCATION)
         return has_room
 
+    def _room_for_unknown(self) -> int:
+        """No more locations need wait for a trial than could ever be followed."""
+        room = max(self._store.room_for_records, 0) // _LOCATION
+        return min(UNCHARGED + len(self.places) + room, MAX_LOCATIONS)
+
     def _size_at(self, site: Site) -> int:
         return place.size if (place := self.places.get(site)) else 0
 
@@ -337,6 +344,7 @@ class Admission:
         self.round, self.iteration = self.round + 1, self.iteration + 1
         self._last_calls, self.calls = self.calls, 0
         self._last_unknown, self._unknown, self._turned_away = self._unknown, {}, 0
+        self._most_unknown = self._room_for_unknown()
         excess = -self._store.room_for_records // _LOCATION  # as the client's quota has shrunk
         for _ in range(min(excess, self._charged)):
             self._forget(next(reversed(self.places)))

@@ -18,6 +18,9 @@ from nearhit.cache.solve.batch_clock import BatchClock
 from nearhit.cache.solve.inputs import Input, RawInput
 from nearhit.cache.solve.keeping import Result
 
+LARGE = 256 << 10
+"""Bytes of input that take longer to key and store than a round trip does."""
+_FRUITLESS = 4  # large results in a row that replace others, without a hit: a solve, and no table
 _LEAST_INPUT = 32 << 10  # bytes that take as long to key as any input does to look for
 _CANDIDATES = 3  # since keys can't tell an identical input from one within their rounding
 _GROUP = 32  # results that a batch prepares and reads in one go
@@ -49,9 +52,16 @@ class Direct:
         self._pass_up, self._exact_only = pass_up, entries.declared.checked
         self._wanted = _CANDIDATES if self._exact_only else 1
         self._entries, self._store, self._usage = entries, entries.context.store, entries.usage
+        self._missed: set[Hashable] = set()  # locations of large results since the last hit
+        self._fruitless = 0
         self._answers: dict[bytes, tuple[Entry, float] | None] | None = None
         """Once iterations are marked, for each input of this one: the entry that answered it and
         the distance of its key, or None if the result was exact."""
+
+    @property
+    def keeps_missing(self) -> bool:
+        """Whether the caller has shown itself to be a solver whose large inputs don't hit."""
+        return self._fruitless >= _FRUITLESS
 
     def next_iteration(self) -> None:
         self._answers = {}
@@ -219,6 +229,9 @@ class Direct:
         x = Input.of(request, self._entries)
         if x and request.location is not None and self._entries.declared.per_location:
             self._store.drop_outdated(x.scope)
+        if request.size >= LARGE and request.location is not None and self._entries.counts.lookups:
+            self._fruitless += request.site in self._missed
+            self._missed.add(request.site)
         if x and self._answers is not None:
             self._remember_exact(_Asked.of(x).name)
         return x
@@ -249,6 +262,8 @@ class Direct:
 
     def _count(self, lookups: int, near: int, hits: Hits) -> None:
         counts = self._entries.counts
+        if hits and self._missed and not self.keeps_missing:
+            self._missed, self._fruitless = set(), 0
         with self._entries.lock:
             counts.lookups += lookups
             counts.near += near

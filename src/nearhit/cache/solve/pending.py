@@ -2,8 +2,10 @@
 
 import threading
 import time
+from collections import Counter, deque
 from collections.abc import Hashable, Iterator, Sequence
 from contextlib import contextmanager
+from itertools import count
 from typing import Any
 
 import msgspec
@@ -19,6 +21,15 @@ from nearhit.cache.solve.inputs import Input, RawInput
 from nearhit.cache.solve.judge import Miss
 from nearhit.cache.solve.keeping import Result
 
+_TICKETS = count()
+
+
+class _Thread(threading.local):
+    def __init__(self) -> None:
+        self.left = 0.0  # when the caller last left the cache
+        self.unplaced: deque[Hashable] = deque()
+        """The tickets of its misses without a location. Its puts pair with them in turn."""
+
 
 class Pending:
     """One operator's lookups that have missed, by location. None stands for one that bypassed."""
@@ -28,14 +39,20 @@ class Pending:
         self._lock = threading.Lock()  # of the next five
         self._misses: dict[Hashable, Miss | None] = {}
         self._left_out: list[Hashable] = []  # locations for which the last batch had no time
-        self._unasked: set[Hashable] = set()  # the names of such, which a put works out
+        self._unasked: Counter[Hashable] = Counter()  # the names of such, which a put works out
         self._in_batch = False  # whether several have been waiting at once
         self._batch = 0.0, 0  # the seconds and the puts since the last lookup
-        self._thread = threading.local()  # `left`: when the caller last left the cache
+        self._thread = _Thread()
 
-    def look_up(self, entered: float, request: RawInput, copy: bool) -> tuple[Any, Hit | None]:
-        """Follow a hit with the last look at the clock."""
-        driver, outcome = self._driver, None
+    def look_up(
+        self, entered: float, request: RawInput, copy: bool, goes_on: bool = False
+    ) -> tuple[Any, Hit | None]:
+        """Follow a hit with the last look at the clock. A batch `goes_on` after its first input."""
+        driver, outcome, unplaced = self._driver, None, self._thread.unplaced
+        while unplaced and request.location is None and not goes_on:
+            with self._lock:
+                earlier = self._misses.pop(unplaced.popleft(), None)
+            self._abandon(earlier)
         if place := driver.admission.admit(request.site, request.location is None):
             outcome = driver.ask(entered, place, request, copy)
         if isinstance(outcome, Hit):
@@ -46,8 +63,11 @@ class Pending:
             outcome.x.let_go()  # no put may ever come
         if len(self._misses) >= MAX_LOCATIONS:
             self.next_iteration()
+        waiter: Hashable = request.site
+        if request.location is None:
+            unplaced.append(waiter := next(_TICKETS))
         with self._lock:
-            earlier = self._misses.pop(waiter := _waiter(request), None)
+            earlier = self._misses.pop(waiter, None)
             self._in_batch, self._batch = bool(self._misses), (0.0, 0)
             self._misses[waiter] = outcome
         self._abandon(earlier)
@@ -97,7 +117,7 @@ class Pending:
     def next_iteration(self) -> None:
         with self._lock:
             misses, self._misses = self._misses, {}
-            self._left_out, self._unasked = [], set()
+            self._left_out, self._unasked = [], Counter()
         for miss in misses.values():
             self._abandon(miss)
 
@@ -113,17 +133,23 @@ class Pending:
         into, so each gets an equal share.
         """
         admission, started = self._driver.admission, time.perf_counter()
-        waiter, seconds = _waiter(request), 0.0
+        waiter: Hashable = request.site
+        seconds, unplaced = 0.0, self._thread.unplaced
+        if request.location is None:
+            waiter = unplaced.popleft() if unplaced else None
         with self._lock:
             self._unasked.update(map(name_of, self._left_out))
             self._left_out, name = [], name_of(request.location)
             waited, unasked = waiter in self._misses, name in self._unasked
             if waited or unasked:
                 total, puts = self._batch
-                self._batch = total + started - getattr(self._thread, "left", started), puts + 1
+                self._batch = total + started - (self._thread.left or started), puts + 1
                 seconds = self._batch[0] / (puts + len(self._misses) + len(self._unasked))
             miss = self._misses.pop(waiter, None)
-            self._unasked.discard(name)
+            if unasked and not (waited and name is None):
+                self._unasked[name] -= 1
+                if not self._unasked[name]:
+                    del self._unasked[name]
         if miss is None and (waited or (unasked and not self._admit_late(request))):
             admission.bypassed_seconds += seconds
             return None, seconds
@@ -148,8 +174,3 @@ class Pending:
             self._driver.leave_unjudged(place)
             return False
         return place is not None
-
-
-def _waiter(request: RawInput) -> Hashable:
-    """What pairs a put with its lookup. Without a location, that is the thread."""
-    return threading.get_ident() if request.location is None else request.site
