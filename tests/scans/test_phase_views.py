@@ -98,6 +98,10 @@ def test_absorption_alone_never_turns_a_usual_sample_in_air_into_pores(tmp_path)
         prepared(tmp_path, 1 / waves(lags(FITS)).conj())
 
 
+def test_faint_pores_beside_a_bead_show_that_the_medium_is_no_air(tmp_path):
+    assert prepared(tmp_path, waves(views_of(balls(28, -6, 6, 40, -0.008), BEAD)))[1].is_relative
+
+
 def test_grains_and_pores_in_an_even_medium_are_relative(tmp_path):
     lines = views_of(MEDIUM, balls(25, -6, 6, 40, -0.04), balls(25, -6, 6, 40, 0.06, seed=1))
     assert prepared(tmp_path, wrapped(lines), phase_sign="negative")[1].is_relative
@@ -133,6 +137,13 @@ def test_every_spoilt_view_is_named_in_one_stop(tmp_path, width, spoil, cause):
     (question,) = stop.value.questions
     assert question.answers[0].options == {"skip_proj": "3,9,58"}
     assert len(prepared(tmp_path, frames, phase_sign="negative", skip_proj="3,9,58")[0]) == 117
+
+
+def test_a_jump_is_named_by_its_view_wherever_that_lies(tmp_path):
+    frames = with_planes(-lags(FITS))
+    frames[:8, 30:38, 40:48] += 2 * np.pi * (np.arange(8) % 2)[:, None, None]
+    with pytest.raises(OpenQuestions, match="--skip-proj 1,3,5,7 "):
+        prepared(tmp_path, frames)
 
 
 @pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="no two views are alike")
