@@ -1,7 +1,10 @@
 """The plain cache's work and records stay bounded under many similar or fruitless calls."""
 
+import asyncio
 import gc
+import sys
 import time
+from unittest.mock import Mock
 
 import numpy as np
 import pytest
@@ -9,7 +12,9 @@ import pytest
 import nearhit
 from nearhit.cache.local.entry import Entry
 from nearhit.cache.remote.publisher import Publisher
+from nearhit.cache.remote.transport import protocol
 from nearhit.cache.remote.transport.peers import Peer
+from nearhit.cache.server.service import CacheService
 from nearhit.cluster.launch import local
 from tests.cache.storage_rig import eventually
 
@@ -129,3 +134,35 @@ def test_keys_for_silent_shards_wait_untouched_and_are_sent_in_the_end(cluster, 
         assert cache.flush(30)
         with connect(cluster, "silent", node="node1") as other:
             eventually(lambda: other.operator("f").lookup(xs[0], 0) is not None)
+
+
+def test_keys_that_large_results_displace_are_freed_and_their_heap_is_returned(monkeypatch):
+    trims = Mock()
+    monkeypatch.setattr("nearhit.cache.local.own_entries.trim_heaps", trims, raising=False)
+    with connect(memory="32M", cost_rule=False) as cache:
+        small, large = (cache.operator(name, solver="unchecked") for name in "sl")
+        for location in range(9000):
+            small.put(NOISE[location:][:64], NOISE[:64], location)
+        early = cache._context.store._own_entries.policy.entries[::100]
+        for _ in range(400):
+            for location in range(28):
+                if large.lookup(NOISE[location:][:64], location, copy=False) is None:
+                    large.put(NOISE[location:][:64], NOISE, location)
+        gone = [entry for entry in early if not entry.stored]
+        del early
+        assert len(gone) > 45 and trims.called
+        assert np.median([sys.getrefcount(gone[i]) for i in range(len(gone))]) == 2
+
+
+def test_the_backlogs_of_all_subscribers_together_stay_within_a_share_of_the_memory():
+    async def dropped(megabytes):
+        service, sessions = CacheService(b"secret", 64 << 20), [Mock() for _ in megabytes]
+        for number, (session, size) in enumerate(zip(sessions, megabytes, strict=True)):
+            session.transport.is_closing.return_value = False
+            session.transport.get_write_buffer_size.return_value = size << 20
+            service.subscribers[topic := ("j", b"%d" % number)] = {session}
+            service._changes[topic] = protocol.Changes([], [])
+        service._push_changes()
+        return [session.transport.abort.called for session in sessions]
+
+    assert asyncio.run(dropped([0, 3, 6, 4, 7])) == [False, False, True, False, True]

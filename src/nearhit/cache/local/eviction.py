@@ -10,7 +10,7 @@ Time is counted in accesses (hits and offers), so it needs no notice of where an
 """
 
 import mmap
-from collections.abc import Container
+from collections.abc import Container, Iterator
 
 from nearhit.cache.local import cells
 from nearhit.cache.local.arena import footprint
@@ -67,6 +67,13 @@ class CyclePolicy:
         if last is not entry:
             last.slot = entry.slot
             self.entries[entry.slot] = last
+
+    def last_to_first(self) -> Iterator[Entry]:
+        """Each entry at least once, whatever is removed meanwhile. It keeps none alive."""
+        slot = len(self.entries)
+        while slot := min(slot, len(self.entries)):
+            slot -= 1
+            yield self.entries[slot]
 
     def victims(
         self, newcomer: Entry, siblings: list[Entry], needed: int, held: Container[int]

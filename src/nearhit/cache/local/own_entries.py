@@ -17,7 +17,7 @@ from nearhit.cache.local.eviction import CROWD, CyclePolicy
 from nearhit.cache.local.forks import Inherited
 from nearhit.cache.local.index import Index
 from nearhit.cluster import limits
-from nearhit.libc import HUGE_PAGE
+from nearhit.libc import HUGE_PAGE, trim_heaps
 
 _AHEAD = 64 << 20  # the most memory made resident ahead of need
 _SLACK = 2 << 20
@@ -42,6 +42,7 @@ class OwnEntries:
         self.held: set[int] = set()  # the ids of those that no put may evict
         self.moved: dict[int, bytes] = {}  # by id, the payloads of those that the arena has lost
         self._overhead = self._touched = 0
+        self._most_overhead = 0  # since the heap was last trimmed
         self._space = Space(capacity)
         self.dropped: Callable[[Entry], None] = lambda _: None
         self._lock = threading.RLock()
@@ -70,6 +71,7 @@ class OwnEntries:
                 # The keys of small entries now take memory that large payloads once did.
                 self._trimming = self._trimming or self._trim()
             self._go_on_trimming()
+        self._return_freed_keys()
         self.refused += admitted.count(False)
         ahead = max(top // 8, min(4 * top, 3 * HUGE_PAGE))
         self.arena.reserve(top + min(ahead, _AHEAD, self.capacity - self.used))
@@ -216,6 +218,14 @@ class OwnEntries:
         self.used += size
         self._overhead += size
 
+    def _return_freed_keys(self) -> None:
+        """Large payloads may take the room of many keys, whose memory the heap would keep."""
+        self._most_overhead = max(self._most_overhead, self._overhead)
+        worthwhile = max(min(self.capacity // 16, self._most_overhead // 2), _SLACK)
+        if self._most_overhead - self._overhead > worthwhile:
+            self._most_overhead = self._overhead
+            trim_heaps()
+
     def _go_on_trimming(self) -> None:
         if self._trimming and not next(self._trimming, False):
             self._trimming = None
@@ -230,7 +240,7 @@ class OwnEntries:
         limit = self._space.limit
         for too_high, spared in ((True, set()), (False, self.held), (False, set())):
             needed = self._space.top > limit if too_high else self.used > self.capacity
-            for count, entry in enumerate(self.policy.entries[:] if needed else ()):
+            for count, entry in enumerate(self.policy.last_to_first() if needed else ()):
                 must_go = end_of(entry) > limit if too_high else self.used > self.capacity
                 if entry.stored and must_go and entry.id not in spared:
                     if too_high and entry.id in self.held:

@@ -30,6 +30,7 @@ _ENTRIES_A_STEP = 64
 _STEPS_A_HAND_OVER = 64
 _MOST_KEY_BYTES = 16 << 20
 _BACKLOG = 8 << 20  # unsent bytes at which a subscriber is dropped
+_BACKLOGS_SHARE = 8  # all subscribers' may take one in so many bytes of the memory, if that is more
 _SWEEP = 1.0
 _SUBSCRIBERS_SHARE = 4  # they may take one in so many of the descriptors
 
@@ -50,6 +51,7 @@ class CacheService:
         self.tenants = Tenants()
         self.subscribers: dict[Topic, set[ClientSession]] = {}
         self.subscriptions = 0
+        self._lagging: set[ClientSession] = set()  # subscribers with unsent bytes
         self._changes: dict[Topic, protocol.Changes] = defaultdict(lambda: protocol.Changes([], []))
         self._sweeping = False
         self._regrown = 0  # keys that had been evicted when its memory last grew
@@ -225,10 +227,21 @@ class CacheService:
             topic, changes = self._changes.popitem()
             frame = frames.encode_head(changes, 0)
             for session in list(self.subscribers.get(topic, ())):
-                if session.transport.get_write_buffer_size() > _BACKLOG:
-                    session.transport.abort()
-                else:
-                    session.send_encoded(frame)
+                session.send_encoded(frame)
+                self._lagging.add(session)
+        self._drop_laggards()
+
+    def _drop_laggards(self) -> None:
+        """End the subscriptions that are furthest behind, until the others' backlogs fit."""
+        open_ones = [each for each in self._lagging if not each.transport.is_closing()]
+        sizes = {each: each.transport.get_write_buffer_size() for each in open_ones}
+        self._lagging = {session for session, size in sizes.items() if size}
+        excess = sum(sizes.values()) - max(self.memory // _BACKLOGS_SHARE, _BACKLOG)
+        for session in sorted(self._lagging, key=sizes.__getitem__, reverse=True):
+            if excess <= 0 and sizes[session] <= _BACKLOG:
+                break
+            session.transport.abort()
+            excess -= sizes[session]
 
 
 class ClientSession(FrameProtocol):
