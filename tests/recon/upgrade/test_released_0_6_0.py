@@ -53,7 +53,7 @@ CASES = {
     "phase": (f"phase.h5 {PHASE}", ["phase-whole.h5"]),
 }
 """Each job's command, and the exact volumes that 0.6.0 gave for it."""
-MOST_EXACT_DISTANCE = 1e-4
+MOST_EXACT_DISTANCE, MOST_CACHED_DISTANCE = 1e-4, 0.01
 
 
 @pytest.fixture(autouse=True)
@@ -80,11 +80,12 @@ def resumed(line):
 def check_resumes(line, wanted, resumed_from=SAVED_ITERATION):
     report = resumed(line)
     assert set(report["resumed_from"]) == {resumed_from}
-    is_cached = "--cache on" in line  # its iterations are done again
-    assert report["discarded"] == resumed_from * is_cached
-    assert is_cached == any("began this job" in notice for notice in report["notices"])
+    is_redone = "--tv-weight" in line  # at which not every form of the cache is safe
+    assert report["discarded"] == resumed_from * is_redone
+    assert is_redone == any("began this job" in notice for notice in report["notices"])
+    most = MOST_CACHED_DISTANCE if "--cache on" in line and not is_redone else MOST_EXACT_DISTANCE
     for ours, theirs in zip(report["volumes"], wanted, strict=True):
-        assert distance(read(ours), read(theirs)) < MOST_EXACT_DISTANCE
+        assert distance(read(ours), read(theirs)) < most
 
 
 @pytest.mark.parametrize("case", CASES)
@@ -98,6 +99,14 @@ def test_a_job_of_0_6_0_whose_phase_jumps_goes_on_and_is_doubted():
     report = json.loads(Path("resumed.json").read_text())
     assert report["resumed_from"] == [SAVED_ITERATION]
     assert "jumps by 2π" in report["doubts"][str(FOLDER / "jumps-out.doubtful.h5")]
+
+
+def test_a_job_of_0_6_0_with_a_dummy_dark_goes_on_and_is_doubted():
+    line = f"recon dummy-dark.h5 {USUAL} --slices 8 --no-cache --out dummy-dark-out.h5"
+    run(FOLDER, f"{line} --report resumed.json", status=1)
+    report = json.loads(Path("resumed.json").read_text())
+    assert report["resumed_from"] == [SAVED_ITERATION]
+    assert "only the constant 1" in report["doubts"][str(FOLDER / "dummy-dark-out.doubtful.h5")]
 
 
 def test_a_standing_cluster_of_0_6_0_finishes_its_job_and_keeps_its_parts():

@@ -4,7 +4,6 @@ import numpy as np
 
 from nearhit.questions import Answer, ask
 from nearhit.scans.frames import Frames
-from nearhit.scans.prepare.repair import noise_of
 
 _OPEN_SHUTTER = 0.5  # of the flat
 _STEADY = 0.02
@@ -29,7 +28,7 @@ def never_filled(darks: Frames, levels: np.ndarray, flats: Frames, checks: bool)
     if not level / 2 < min(spread, rest) < 2 * level:
         return zero  # light would have its shot noise
     several = np.count_nonzero(means < means.min() * (1 + _STEADY)) > 1
-    if checks and (several or not _count_photons(flats)):
+    if checks and (several or not count_photons(flats)):
         ask(
             f"{zero.sum()} of the darks in {darks.stack.name} are zero, and the others about "
             f"{level:.3g}: either those were never filled, or these saw light",
@@ -38,15 +37,7 @@ def never_filled(darks: Frames, levels: np.ndarray, flats: Frames, checks: bool)
     return np.zeros(len(zero), bool)
 
 
-def need_no_darks(flats: Frames) -> bool:
-    """Whether these flats show a photon counter, or were made without noise."""
-    if len(flats) < 2:
-        return not noise_of(flats.read(0, 1)[0].astype("f4"))
-    first, second = flats.read(0, 2)
-    return _count_photons(flats) or np.array_equal(first, second, equal_nan=True)
-
-
-def _count_photons(flats: Frames) -> bool:
+def count_photons(flats: Frames) -> bool:
     """Whether their noise may be that of single photons, with no gain or offset."""
     if len(flats) < 2:
         return True
