@@ -254,7 +254,8 @@ def _act_large(groups, offload, queued):
             sizes = {"stack": room, "streams": room, "postponed": 2}
             if offload == "streams":  # which must leave room for a stack, and have no replays
                 sizes = {"stack": 0, "streams": self.memory}
-            return module.Budget(threads, 0, self.plane, 3, kernels=0, data=0, **sizes)
+            sizes |= {"kernels": 0, "data": 0, "form": self.form.on_disk}
+            return module.Budget(threads, 0, self.plane, 3, **sizes)
 
 
 def _act_wide(note):
