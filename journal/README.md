@@ -49,10 +49,10 @@ the `release` that first held the entry and, if something has taken its place, `
 | --- | --- |
 | [Bugs of reuse in `recon`](bugs/reuse/README.md) | 28 |
 | [Bugs of the cache in users' solvers](bugs/own-solver/README.md) | 105 |
-| [Bugs of the cache across nodes](bugs/cache-sharing/README.md) | 21 |
+| [Bugs of the cache across nodes](bugs/cache-sharing/README.md) | 27 |
 | [Bugs of saves and offloaded state](bugs/saves/README.md) | 66 |
 | [Bugs of clusters and their teams](bugs/cluster/README.md) | 64 |
-| [Bugs of commands, batches and outputs](bugs/commands/README.md) | 94 |
+| [Bugs of commands, batches and outputs](bugs/commands/README.md) | 95 |
 | [Bugs of reading files](bugs/files/README.md) | 35 |
 | [Bugs of screening and correcting frames](bugs/screening/README.md) | 70 |
 | [Bugs of finding and checking the geometry](bugs/geometry/README.md) | 36 |

@@ -23,15 +23,20 @@ class NotOwned(NearhitError):
 
 
 @waits.on(waits.FILE)
-def check_folder(folder: Path, remedy: str) -> None:
-    """Refuse another user's folder or link, and a folder that all can write. It may be missing."""
+def check_folder(folder: Path, remedy: str, is_for_outputs: bool = False) -> None:
+    """Refuse another user's folder or link, and a folder that all can write. It may be missing.
+
+    One that `is_for_outputs` passes on a disk without permissions, where all can change those too.
+    """
     with suppress(OSError):  # whoever uses the folder will say what is wrong with it
         check_owner(folder, folder.lstat(), remedy)
         check_owner(folder, found := folder.stat(), remedy)
         if found.st_mode & stat.S_IWOTH and _all_can_reach(folder):
-            raise NotOwned(
-                f"all users can write to {folder}; run {_chmod('w', folder)}, or {remedy}"
-            )
+            if not ((new := _new_file_in(folder)) and new.st_mode & stat.S_IWOTH):
+                remedy = f"run {_chmod('w', folder)}, or {remedy}"
+            elif is_for_outputs:
+                return
+            raise NotOwned(f"all users can write to {folder}; {remedy}")
 
 
 @waits.on(waits.FILE)
@@ -52,9 +57,14 @@ def check_unexposed(secret: Path, found: os.stat_result) -> None:
 
 def _owner_of_new_files(path: Path, found: os.stat_result) -> int | None:
     """A file server may show this user under another number, as NFS does root."""
-    folder = path if stat.S_ISDIR(found.st_mode) else path.parent
+    new = _new_file_in(path if stat.S_ISDIR(found.st_mode) else path.parent)
+    return new.st_uid if new else None
+
+
+def _new_file_in(folder: Path) -> os.stat_result | None:
+    """How a file shows there that was made for this user alone."""
     with suppress(OSError), tempfile.TemporaryFile(dir=folder) as new:
-        return os.fstat(new.fileno()).st_uid
+        return os.fstat(new.fileno())
     return None
 
 

@@ -8,7 +8,7 @@ from pathlib import Path
 import pytest
 
 import nearhit
-from nearhit import NearhitError
+from nearhit import NearhitError, ownership
 from nearhit.cluster.data_folder import DataFolder, holds_disk
 from nearhit.cluster.handle import SECRET_FILE_VARIABLE, SECRET_VARIABLE, Cluster
 from nearhit.cluster.launch import local
@@ -93,6 +93,16 @@ def test_a_planted_data_folder_is_refused(shared, plant):
     line = [*NEARHIT, "node", "--cluster", shared / "cluster", "--data-dir", shared / "data"]
     ended = subprocess.run(line, capture_output=True, text=True, timeout=60)
     assert ended.returncode == 1 and str(shared / "data") in ended.stderr
+
+
+def test_a_disk_without_permissions_takes_outputs_but_no_secret(shared, monkeypatch):
+    open_folder(folder := shared / "stage")
+    with pytest.raises(NearhitError, match="chmod"):
+        ownership.check_folder(folder, "move", is_for_outputs=True)
+    monkeypatch.setattr(ownership, "_new_file_in", os.stat)
+    ownership.check_folder(folder, "move", is_for_outputs=True)
+    with pytest.raises(NearhitError, match="stage; move"):
+        ownership.check_folder(folder, "move")
 
 
 def test_a_cluster_that_a_group_shares_opens_and_takes_nodes_that_name_its_secret(

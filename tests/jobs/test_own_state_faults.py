@@ -4,6 +4,7 @@ import gc
 import os
 import shutil
 import weakref
+from concurrent.futures import ThreadPoolExecutor
 from dataclasses import InitVar, dataclass
 from functools import cached_property
 from pathlib import Path
@@ -262,8 +263,11 @@ def test_damaged_scratch_that_was_looked_at_gets_into_no_save(cluster, tmp_path)
     assert Ledger(cluster.registry, JOB).read().saved_iteration == 1
 
 
-@pytest.mark.parametrize("in_band", [None, 0, 13, 31])
-def test_a_forked_child_and_its_parent_keep_their_own_values(cluster, tmp_path, in_band):
+@pytest.mark.parametrize(
+    ("in_band", "save"),
+    [(None, "always"), (0, "always"), (130, "always"), (319, "never"), (200, "once")],
+)
+def test_a_forked_child_and_its_parent_keep_their_own_values(cluster, tmp_path, in_band, save):
     def fork(state, x):
         expected, (waiting, going) = x[:, ::999].copy(), os.pipe()
         if not (child := os.fork()):
@@ -277,7 +281,8 @@ def test_a_forked_child_and_its_parent_keep_their_own_values(cluster, tmp_path, 
         return child, going
 
     def program(state):
-        x = state.array("x", (32, 1 << 19 | 77), "f4")
+        x = state.array("x", (320, 70_001), "f4", save=save)
+        state.array("y", 1, "f4")
         state.resume()
         for iteration in 1, 2, 3:
             if in_band is None and iteration == 2:
@@ -286,11 +291,30 @@ def test_a_forked_child_and_its_parent_keep_their_own_values(cluster, tmp_path, 
                 if iteration == 2 and in_band in range(rows.start, rows.stop):
                     child, going = fork(state, x)
                 x[rows] += 1
-            state.save(iteration)
+        state.save(3)
         os.close(going)
         return os.waitpid(child, 0)[1], x.min(), x.max()
 
     assert launch(cluster, 1, program, memory="64M", scratch=tmp_path) == [(0, 3, 3)]
+
+
+def test_threads_share_the_bands_beside_an_idle_child(cluster, tmp_path):
+    def program(state):
+        x, (waiting, going) = state.array("x", (320, 70_001), "f4"), os.pipe()
+
+        def add(half):
+            for rows in state.bands(half):
+                half[rows] += 1
+
+        if not (child := os.fork()):
+            os.close(going)
+            os._exit(len(os.read(waiting, 1)))
+        with ThreadPoolExecutor(4) as pool:
+            list(pool.map(add, np.split(x, 4)))
+        os.close(going), os.close(waiting), os.waitpid(child, 0)
+        return x.min(), x.max()
+
+    assert launch(cluster, 1, program, memory="64M", scratch=tmp_path) == [(1, 1)]
 
 
 def test_a_child_that_has_ended_costs_no_copy(cluster, tmp_path, monkeypatch):

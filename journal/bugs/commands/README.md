@@ -94,5 +94,6 @@
 | [the-files-mask-and-a-changed-length-were-not-compared](the-files-mask-and-a-changed-length-were-not-compared.md) | A job resumed, and a batch skipped, after the file's pixel mask or the job's length had changed | 0.7.0 | fixed |
 | [the-next-command-got-a-removed-work-folder](the-next-command-got-a-removed-work-folder.md) | A command that waited for a work folder got it just after it had been removed | 0.3.0 | fixed |
 | [tiles-slid-along-parallel-wires](tiles-slid-along-parallel-wires.md) | Noise on a ridge of scores passed for a peak, and moved tiles by up to 6 pixels from exact motors. | 0.7.0 | fixed |
+| [two-mends-of-outputs-went-too-far](two-mends-of-outputs-went-too-far.md) | A batch took another scan for a moved one, and no volume could be written on a disk without permissions | 0.7.0 | fixed |
 | [two-publishers-both-won](two-publishers-both-won.md) | Two jobs with one output could both succeed, and one volume was lost | 0.7.0 | fixed |
 | [two-trials-shared-one-draft](two-trials-shared-one-draft.md) | A second trial deleted a running one's slices, or mixed its own with them | 0.3.0 | fixed |

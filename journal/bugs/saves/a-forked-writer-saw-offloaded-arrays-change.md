@@ -17,9 +17,11 @@ release: 0.7.0
 | Take away the child's access | Built first, and undone. An independent retest, which a model ran, showed that a `Pool` which reads the array then hangs without a word, as its workers die of `SIGSEGV`. That program works in 0.6.0 |
 | **Move the parent to a copy before its next band, if a child still has the file** | The child maps the file privately and holds a lock through that mapping. A fork inside a band also hands it copies of the pages in use |
 
-Arrays that are saved once don't change, so children still read them.
+An array that is saved once needs no copy after its first save.
 
-**Cost.** One copy of the array on the disk for a child that outlives the next band, and none otherwise. Two loops over one array at once are refused while such a child lives.
+A second retest found four faults in this mend. A page that two bands share was verified against its stale checksum during the copy, which looked like damage; the first test's rows were too large to share one. A second thread was refused, where it now waits. A child's own `bands` waited for the parent's threads. And arrays that are saved once were left out, though they change while they are filled.
+
+**Cost.** One copy of the array on the disk for a child that outlives the next band, and none otherwise. A child that is forked inside a loop rules out an inner loop over the same array while it lives.
 
 **Test.** `test_a_forked_child_and_its_parent_keep_their_own_values`.
 

@@ -90,7 +90,9 @@ class Mosaic:
         of_tiles = {name: value for name, value in options.items() if name not in _OF_THE_WHOLE}
         folder = as_path("tile_dir", tile_dir or f"{out}.tiles")
         if not tile_dir:
-            ownership.check_folder(Path(folder), "choose another with --tile-dir")
+            ownership.check_folder(
+                Path(folder), "choose another with --tile-dir", is_for_outputs=True
+            )
         self.batch = Batch(scans, folder, at_once, **of_tiles)
         self._raise_problems("can't be read", "failed")
         paths = [*map(Path, self.batch.names)]

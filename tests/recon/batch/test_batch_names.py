@@ -10,8 +10,8 @@ from nearhit import NearhitError
 from nearhit.recon.batch.folder import OutputFolder
 
 
-def names(base, *scans):
-    found = OutputFolder(base / "out").claim_names([base / scan for scan in scans])
+def names(base, *scans, **more):
+    found = OutputFolder(base / "out", **more).claim_names([base / scan for scan in scans])
     return [found[base / scan] for scan in scans]
 
 
@@ -94,8 +94,11 @@ def test_a_scan_that_was_moved_keeps_its_name_and_a_copy_gets_its_own(tmp_path):
     (tmp_path / "raw").rename(tmp_path / "archive")
     put(tmp_path / "archive/t.h5", "3")
     put(tmp_path / "again/s.h5", "1")
-    assert names(tmp_path, "archive/s.h5", "archive/t.h5", "again/s.h5") == [
-        "s",
-        "archive_t",
-        "again_s",
-    ]
+    scans = "archive/s.h5", "archive/t.h5", "again/s.h5"
+    assert names(tmp_path, *scans, was_made_from=lambda *_: True) == ["s", "archive_t", "again_s"]
+
+
+def test_a_like_file_that_links_to_other_frames_gets_no_archived_scans_name(tmp_path):
+    assert names(tmp_path, put(tmp_path / "monday/s.h5", "links")) == ["s"]
+    (tmp_path / "monday").rename(tmp_path / "tuesday")
+    assert names(tmp_path, "tuesday/s.h5", was_made_from=lambda *_: False) == ["tuesday_s"]

@@ -171,8 +171,7 @@ class State:
             raise NearhitError(f"{name} is saved, so ask for it before resume()")
         values = self._arrays.allocate(array).view()  # the caller may give theirs another shape
         self._declared.append((array, values))
-        if array.saves is not Saves.ONCE:
-            self._pager.watch_forks(values)
+        self._pager.watch_forks(values)
         return values
 
     def rows(self, values: np.ndarray) -> slice:
@@ -191,7 +190,8 @@ class State:
             raise NearhitError("bands() takes arrays of one length, and no negative halo")
         count, paged = len(arrays[0]), [*filter(self._pager.is_offloaded, arrays)]
         if os.getpid() != self._pid:  # a forked child has private copies, and no pager
-            paged = []
+            yield slice(0, count)
+            return
         if paged and self._is_closed:
             raise NearhitError("bands() works only inside the state's `with` block")
         rows, ahead = self._band_of(paged, halo) if paged else (count, 0)
@@ -317,6 +317,7 @@ class State:
         for array, values in self._declared:
             if array.saves is Saves.ONCE:
                 values.flags.writeable, checksum = False, xxhash.xxh3_64()
+                self._pager.note_frozen(values)
                 for piece in self._pieces(self._arrays.values(array)):
                     checksum.update(piece.data)
                 if self._frozen.setdefault(array.name, now := checksum.intdigest()) != now:

@@ -18,7 +18,7 @@ from nearhit.recon.command.begun_work import with_begun_work
 from nearhit.recon.command.choose_cluster import work_folder
 from nearhit.recon.command.companions import Companion
 from nearhit.recon.command.same_request import has_length_of, is_made_from, is_volume_of
-from nearhit.recon.job.identity import identity_of, outputs, request_digest
+from nearhit.recon.job.identity import identity_of, job_id, outputs, request_digest
 from nearhit.recon.job.initial import given_initial
 from nearhit.recon.job.options import Options
 from nearhit.recon.job.run_report import DoubtfulVolume, RunReport, report_in
@@ -120,14 +120,16 @@ def _differs_in_idle_answers(
 
 
 def has_made(source: ScanSource, options: Options) -> bool:
-    """Whether a volume in one of these places came from this very request."""
+    """Whether a volume in one of these places came from this very request, or else a job."""
     folder = OutputFolder(Path(options.out).parent)
     found = (_volumes(VolumeSpec(path, kind, (0, 0, 0))) for path, kind in outputs(options))
     with suppress(NearhitError):
-        if noted := [(v.labels, folder.request_of(v.job)) for each in found for v in each]:
-            with open_any(source) as scan, given_initial(scan, options) as start:
-                identity = identity_of(scan, options, start[0] if start else None)
-                return any(is_made_from(v, scan, options, identity, own) for v, own in noted)
+        noted = [(v.labels, folder.request_of(v.job)) for each in found for v in each]
+        with open_any(source) as scan, given_initial(scan, options) as start:
+            identity = identity_of(scan, options, start[0] if start else None)
+            if not noted:
+                return folder.request_of(job_id(identity, options)) == request_digest(identity)
+            return any(is_made_from(v, scan, options, identity, own) for v, own in noted)
     return False
 
 

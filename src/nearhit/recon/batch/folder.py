@@ -117,7 +117,8 @@ class OutputFolder:
 
     def _is_owner(self, name: str, recorded: Owner, now: Owner) -> bool:
         if recorded.absolute != now.absolute and recorded.relative != now.relative:
-            return recorded.has_moved_to(now, self.path)
+            may_be = recorded.may_have_moved_to(now, self.path)
+            return may_be and self._was_made_from(name, Path(now.absolute))
         if recorded.is_now(now, self.path):
             return True
         return not recorded.sample and self._was_made_from(name, Path(now.absolute))
@@ -151,7 +152,9 @@ class OutputFolder:
     def _make_records(self) -> None:
         """They say which volumes may be skipped, so no other user's are trusted."""
         files.make_folder(self._records)
-        ownership.check_folder(self._records, "choose another folder for the volumes")
+        ownership.check_folder(
+            self._records, "choose another folder for the volumes", is_for_outputs=True
+        )
 
     def _write(self, name: str, content: bytes) -> None:
         self._make_records()

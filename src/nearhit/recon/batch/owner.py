@@ -35,8 +35,8 @@ class Owner(msgspec.Struct, frozen=True):
         found = map(_sample, (Path(self.absolute), folder / self.relative))
         return set(found) <= {"", scan.sample}
 
-    def has_moved_to(self, scan: "Owner", folder: Path) -> bool:
-        """Whether this is the `scan`, which has neither path. A copy is a scan of its own."""
+    def may_have_moved_to(self, scan: "Owner", folder: Path) -> bool:
+        """The `scan` has neither path. A copy is another scan, and linked frames may differ."""
         is_alike = Path(self.absolute).name == Path(scan.absolute).name and bool(self.sample)
         if not (is_alike and self.sample == scan.sample):
             return False

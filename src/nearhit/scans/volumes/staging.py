@@ -174,7 +174,9 @@ def check_rights(spec: VolumeSpec) -> None:
 
 def _check_owners(spec: VolumeSpec) -> None:
     outputs.refuse_planted_link(Path(spec.path))
-    ownership.check_folder(_stage(spec), "have it removed, or choose another --out")
+    ownership.check_folder(
+        _stage(spec), "have it removed, or choose another --out", is_for_outputs=True
+    )
 
 
 def _check_not_doubted_before(spec: VolumeSpec) -> None:

@@ -23,6 +23,7 @@ class _Loan(NamedTuple):
 
 _watched = weakref.WeakSet[Mapping]()
 _forked = weakref.WeakSet[Mapping]()
+_frozen = weakref.WeakSet[Mapping]()
 _loans: dict[int, list[_Loan]] = {}  # by the thread that is forking
 
 
@@ -30,9 +31,14 @@ def watch(mapping: Mapping) -> None:
     _watched.add(mapping)
 
 
+def note_frozen(mapping: Mapping) -> None:
+    """The parent will change it no more, so it need never move."""
+    _frozen.add(mapping)
+
+
 def is_lent(mapping: Mapping) -> bool:
     """Whether a child, or a child of one, still maps its file."""
-    if mapping not in _forked:
+    if mapping not in _forked or mapping in _frozen:
         return False
     try:
         fcntl.flock(mapping.file.descriptor, fcntl.LOCK_EX | fcntl.LOCK_NB)

@@ -3,6 +3,7 @@
 import math
 import os
 import threading
+import time
 import weakref
 from collections.abc import Callable, Iterable, Iterator, Sequence
 from concurrent.futures import Future, ThreadPoolExecutor, wait
@@ -28,6 +29,7 @@ from nearhit.state.packs import PAGE, aligned_buffer, whole_pages
 
 _PAGES_A_TASK = 2
 _QUEUE_DEPTH = 6
+_PAUSE = 0.01
 
 Item = TypeVar("Item")
 
@@ -81,6 +83,7 @@ class Pager:
         self._writes = ThreadPoolExecutor(_QUEUE_DEPTH, "write-behind")
         self._disk = Disk(self._reads, self._writes)
         self._writing: dict[int, list[Future[None]]] = {}  # by the thread that started them
+        self._uses: dict[int, tuple[int, list[_Span]]] = {}  # by their id, with their thread
         self._abandoned: list[list[_Span]] = []  # still pinned, until the next use
         self._failure: OSError | None = None
 
@@ -160,6 +163,7 @@ class Pager:
         with self._lock:
             self._lock.wait_for(lambda: not any(span.mapping.pipelines for span in used + ahead))
             self._claim(used)
+            self._uses[id(used)] = threading.get_ident(), used
             reading: set[Future[None]] = set()
             for mapping, pages in used:
                 reading.update(mapping.moves[page] for page in pages)
@@ -212,29 +216,49 @@ class Pager:
         if mapping := self._mapping_of(array):
             forks.watch(mapping)
 
+    def note_frozen(self, array: np.ndarray) -> None:
+        if mapping := self._mapping_of(array):
+            forks.note_frozen(mapping)
+
     def part_from_forks(self, views: Iterable[np.ndarray]) -> None:
         """Leave their files to any children that still have them."""
         for mapping in filter(forks.is_lent, (span.mapping for span in self._spans(views))):
-            self._release_abandoned()
-            with self._lock:
-                if any(mapping.pins) or mapping.pipelines:
-                    raise NearhitError(
-                        "an offloaded array can't be in two loops at once while a forked process "
-                        "has it. Join that process first, or start it with the method 'spawn'"
-                    )
-                mapping.pipelines += 1
-            try:
+            with self._alone_with(mapping):
+                if not forks.is_lent(mapping):  # another thread was first
+                    continue
                 wait(set(mapping.moves.values()))
+                changed = _ranges(sorted(mapping.wanted))  # if two bands share a page
+                wait([self._start(self._writes, mapping, mapping.evict, *each) for each in changed])
                 mapping.wanted.clear()
                 self._check()
-                mapping.move_to(self._open("an array that a forked process has", mapping.size))
-            except OSError as error:
-                self._failure = self._failure or error
-            finally:
-                with self._lock:
-                    mapping.pipelines -= 1
-                    self._lock.notify_all()
+                try:
+                    mapping.move_to(self._open("an array that a forked process has", mapping.size))
+                except OSError as error:
+                    self._failure = self._failure or error
             self._check()
+
+    @contextmanager
+    def _alone_with(self, mapping: Mapping) -> Iterator[None]:
+        """Once other threads have finished their bands of it. They begin none meanwhile."""
+        self._release_abandoned()
+        with self._lock:
+            own = (used for thread, used in self._uses.values() if thread == threading.get_ident())
+            if any(span.mapping is mapping for used in own for span in used):
+                raise NearhitError(
+                    "a process that was forked inside a bands() loop still has this array, so no "
+                    "inner loop can take it. Join that process first"
+                )
+            self._lock.wait_for(lambda: not mapping.pipelines)
+            mapping.pipelines += 1
+        try:
+            while any(mapping.pins):
+                time.sleep(_PAUSE)
+                self._release_abandoned()
+            yield
+        finally:
+            with self._lock:
+                mapping.pipelines -= 1
+                self._lock.notify_all()
 
     def is_offloaded(self, view: np.ndarray) -> bool:
         """Whether any of it lies on the disk."""
@@ -368,6 +392,7 @@ class Pager:
         """Start writing these out, and wait for the writes that this thread started last."""
         writing = []
         with self._lock:
+            del self._uses[id(used)]
             for mapping, pages in used:
                 for page in pages:
                     mapping.pins[page] -= 1
