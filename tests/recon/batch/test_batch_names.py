@@ -98,6 +98,13 @@ def test_a_scan_that_was_moved_keeps_its_name_and_a_copy_gets_its_own(tmp_path):
     assert names(tmp_path, *scans, was_made_from=lambda *_: True) == ["s", "archive_t", "again_s"]
 
 
+def test_so_does_a_scan_whose_old_folder_is_now_a_link(tmp_path):
+    assert names(tmp_path, put(tmp_path / "raw/s.h5", "1")) == ["s"]
+    (tmp_path / "raw").rename(tmp_path / "archive")
+    (tmp_path / "raw").symlink_to("archive")
+    assert names(tmp_path, "archive/s.h5", was_made_from=lambda *_: True) == ["s"]
+
+
 def test_a_like_file_that_links_to_other_frames_gets_no_archived_scans_name(tmp_path):
     assert names(tmp_path, put(tmp_path / "monday/s.h5", "links")) == ["s"]
     (tmp_path / "monday").rename(tmp_path / "tuesday")

@@ -40,7 +40,9 @@ class Owner(msgspec.Struct, frozen=True):
         is_alike = Path(self.absolute).name == Path(scan.absolute).name and bool(self.sample)
         if not (is_alike and self.sample == scan.sample):
             return False
-        return self.sample not in map(_sample, (Path(self.absolute), folder / self.relative))
+        places = {os.path.realpath(path) for path in (self.absolute, folder / self.relative)}
+        others = places - {os.path.realpath(scan.absolute)}  # a link may have been left behind
+        return self.sample not in map(_sample, map(Path, others))
 
 
 def _sample(scan: Path) -> str:
