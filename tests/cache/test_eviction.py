@@ -54,6 +54,13 @@ def test_an_entry_that_has_drifted_away_makes_room_for_its_successor():
         assert hits == [False] * 10 + [True] * 30
 
 
+@pytest.mark.parametrize("inputs", [2, 3, 4])
+def test_a_locations_other_inputs_do_not_evict_each_other(inputs):
+    store, keys = store_for(20 * inputs), [floats(i, 32) for i in range(30 * inputs)]
+    rounds = [[use(store, scope(i % 30), key) for i, key in enumerate(keys)] for _ in range(10)]
+    assert np.mean(rounds[3:]) > 0.9 * 20 / 30
+
+
 def test_costly_results_displace_cheap_ones():
     store, cheap, costly = store_for(10), costing(0.001), costing(0.01)
     for _ in range(4):

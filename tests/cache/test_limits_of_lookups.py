@@ -166,3 +166,15 @@ def test_the_backlogs_of_all_subscribers_together_stay_within_a_share_of_the_mem
         return [session.transport.abort.called for session in sessions]
 
     assert asyncio.run(dropped([0, 3, 6, 4, 7])) == [False, False, True, False, True]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="they go straight to the store")
+def test_small_unchecked_results_that_never_hit_are_soon_not_stored():
+    with connect(iterations=400, memory="64M") as cache:
+        operator = cache.operator("f", solver="unchecked")
+        for i in range(400):
+            for p in range(CHUNKS):
+                if operator.lookup(x := NOISE[CHUNKS * i + p :][: 1 << 14], p) is None:
+                    operator.put(x, 2 * x, p)
+            cache.next_iteration()
+        assert cache.stats()["bypassed"]

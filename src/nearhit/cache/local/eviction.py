@@ -5,21 +5,25 @@ often its site comes up, times how often that has led to a hit. A newcomer displ
 that are worth clearly less, so among equals a stable subset stays and the rest are refused. Worth
 collapses when a newer entry of the site has taken over, or when the cycle has passed the site by.
 
-A site is a location, or, where one scope holds many unrelated inputs, a neighbourhood of one key.
+A site is a location, or, where one scope holds unrelated inputs, a neighbourhood of one key.
 Time is counted in accesses (hits and offers), so it needs no notice of where an iteration ends.
 """
 
+import math
 import mmap
 from collections.abc import Container, Iterator
 
 from nearhit.cache.local import cells
 from nearhit.cache.local.arena import footprint
 from nearhit.cache.local.entry import Entry
+from nearhit.cache.local.index import within
+from nearhit.cache.native._key import product
 
 CROWD = 4
 """A bucket with more entries than this is taken to hold unrelated inputs."""
 
 _NEIGHBOURHOOD = 0.02
+_KIN = 0.5  # of a key's norm: the distance within which it follows on from another
 _SAMPLE = 12
 _ADVANTAGE = 1.5
 _FADED = 0.02
@@ -29,6 +33,10 @@ _OVERDUE = 6  # mean deviations of a site's gap
 # came up, the mean gap between its accesses and its mean deviation, and its share of misses.
 _SITE, _SEEN, _GAP, _SLACK, _WASTED = range(5)
 _SETS, _WAYS, _ROW = 1 << 15, 4, 5
+
+
+def _norm(entry: Entry) -> float:
+    return math.sqrt(product(entry.key_bytes, entry.key_bytes))
 
 
 class CyclePolicy:
@@ -51,11 +59,20 @@ class CyclePolicy:
     def offer(self, entry: Entry, siblings: list[Entry]) -> None:
         """A result was computed, though its bucket held `siblings`."""
         entry.site = entry.bucket
-        if len(siblings) > CROWD:
+        few = siblings if len(siblings) <= CROWD else []
+        if replaced := few and within(few, entry.key_bytes, _KIN * _norm(entry), 1):
+            entry.site = replaced[0].site
+        elif siblings:
             (entry.site,) = cells.homes([entry.scope], entry.key[None], _NEIGHBOURHOOD)
+            is_new = not self._history[self._row(entry.site) + _SEEN]
+            replaced = few if is_new else []  # one that comes again is an input beside theirs
+        wasted = max([self._history[self._row(e.site) + _WASTED] for e in replaced], default=0.0)
         row = self._access(entry.site)
-        if siblings and entry.site == entry.bucket:
-            self._history[row + _WASTED] += 0.25 * (1 - self._history[row + _WASTED])
+        if replaced:
+            self._history[row + _WASTED] = wasted + 0.25 * (1 - wasted)
+        for each in replaced:
+            if each.site != entry.site:  # so that it fades until its next hit
+                self._history[self._row(each.site) + _SEEN] = self.clock
         entry.used = self.clock
 
     def add(self, entry: Entry) -> None:
