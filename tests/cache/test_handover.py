@@ -2,6 +2,7 @@
 
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack
+from itertools import count
 from threading import Barrier
 
 import numpy as np
@@ -97,13 +98,32 @@ def test_nothing_follows_a_chunk_into_another_scope(hits, what):
         assert hits(1, lambda client: {what: f"other {client}"}) == [0, 0]
 
 
-def test_two_like_solves_under_one_job_take_nothing_from_each_other(hits, caplog):
+@pytest.mark.parametrize("resumed", [0, 5])
+def test_two_like_solves_under_one_job_take_nothing_from_each_other(hits, caplog, resumed):
+    def remote_hits(truth, first):
+        """The second begins at a later call, and then runs in step with the first."""
+        told, steps = {"iterations": range(first, first + ITERATIONS)}, count(first)
+        for _ in range(first):
+            together.wait()
+
+        def tick():
+            return next(steps) < ITERATIONS and together.wait()
+
+        return hits(0.2, lambda _: told, tick=tick, truth=truth)[1]
+
     together, second = Barrier(2, timeout=60), TRUTH.copy()
     second[:, 0] += 0.01
     with ThreadPoolExecutor(2) as pool:
-        both = pool.map(lambda truth: hits(0.2, tick=together.wait, truth=truth), [TRUTH, second])
-        assert [remote for _, remote in both] == [0, 0]
+        early, late = pool.map(remote_hits, [TRUTH, second], [0, resumed])
+    assert late == 0 and early <= 2 * CHUNKS * bool(resumed)  # until the second leaves any note
     assert any("several solves under one `job`" in each for each in caplog.messages)
+
+
+def test_a_resumed_solve_gets_remote_hits_once_it_has_answered_a_roll_call(hits):
+    assert (
+        hits(0.2, lambda _: {"iterations": range(21, 21 + ITERATIONS)})[1]
+        > 0.05 * CHUNKS * ITERATIONS
+    )
 
 
 def test_solves_in_turn_under_one_job_keep_their_hits(hits, caplog):

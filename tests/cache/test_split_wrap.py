@@ -1,11 +1,14 @@
 """`split_operator(...).wrap`, with threads as the nodes. The examples' tests run it under MPI."""
 
+import threading
+
 import numpy as np
 import pytest
 
 import nearhit
 from benchmarks.reuse.families import SPLIT_FAMILIES, Setting, measure
 from benchmarks.reuse.solvers import FAMILIES
+from nearhit.cache.turns import doubts
 from tests.cache.solvers import COARSE
 from tests.cache.split_nodes import NX, NY, OPERATORS, PLANES, distance, fista, on_nodes
 
@@ -105,6 +108,21 @@ def test_nodes_decide_alike_although_one_gives_an_option_that_others_omit(declar
     pieces, lookups = zip(*on_nodes(node), strict=True)
     assert len(set(lookups)) == 1
     assert distance(np.concatenate(pieces, 1), ista(lambda x: OPERATORS @ x, data, None)) < 0.01
+
+
+def test_a_doubt_that_one_node_has_resumed_with_counts_for_all(monkeypatch):
+    thread = threading.local()
+    monkeypatch.setattr(doubts, "inherited", lambda: None if thread.rank else doubts.Doubt(2.0))
+
+    def node(group, rows):
+        thread.rank = group.rank
+        cache = connect(iterations=range(40, 120), tolerance=0)
+        split = cache.split_operator("planes", group, step=1, momentum=True, detail=1)
+        ista(split.wrap(operate), TRUTH[:, rows], None)
+        with pytest.raises(nearhit.NearhitError, match="The save that it resumed from"):
+            cache.close()
+
+    on_nodes(node)
 
 
 def test_nodes_that_announce_other_lengths_are_all_refused():

@@ -18,7 +18,8 @@ release: 0.7.0
 | Claim each location once, at the start | A lost node or a killed solve would end remote hits for good |
 | **Claim every 16 calls** | Chosen |
 
-Claims are made whether or not chunks move, and come in the same request as the notes. A note needs exactly one claim, and after any double claim a client takes no more notes. The first hit comes ten calls after the first look.
+Claims are made whether or not chunks move, and come in the same request as the notes. A note needs exactly one claim, and after any double claim a client takes no more notes. In a solve from 0, the first hit comes ten calls after the first look.
+Our first version counted the 16 calls from each solve's own start. An independent review, which a model ran, showed that a resumed solve then evaded it. They now count from 0, and a resumed solve takes no notes before its first roll call.
 What is left needs faults: the own solve's claims are lost while the other's arrive, wherever this client looks; or a finished solve's note was never removed, and is of the very call.
 
 ## False errors

@@ -10,6 +10,7 @@ from functools import partial
 from typing import Any, Self, cast, overload
 
 import numpy as np
+from msgspec.structs import astuple
 
 from nearhit.cache.context import UNCHARGED, Context, Group
 from nearhit.cache.keys.geometry import identity_of, seed_of
@@ -350,4 +351,7 @@ def _planned_split(
     lives.step, momentum, lives.spread, is_untold, detail = gathered(group, own).max(0).tolist()
     lives.momentum, lives.detail, lives.tolerance = bool(momentum), -detail, context.tolerance
     lives.is_spread_told = not is_untold
+    doubt = lives.settling.inherited  # not every node need have opened the state
+    table = gathered(group, [bool(doubt), *astuple(doubt or doubts.Doubt())]).tolist()
+    lives.inherit(doubts.worst(doubts.Doubt(a, b, c, bool(d)) for has, a, b, c, d in table if has))
     return Calls(OperatorEntries(context, Declaration(name)), lives, group)

@@ -101,7 +101,8 @@ class Handover:
 
     def is_active(self, now: int) -> bool:
         is_moving = self._resume <= now <= self._moved_at + _REMEMBERED
-        return is_moving and not self._roll_call.is_contested
+        may_trust = self._roll_call.has_taken_part(now + 1) and not self._roll_call.is_contested
+        return is_moving and may_trust
 
     def end_call(self, places: Iterable[Place], now: int) -> float:
         """Answer any roll call, whether or not chunks move. Returns the seconds for that."""
@@ -135,7 +136,7 @@ class Handover:
                     entries += filter(None, (note.result, note.before))
             remote.fetch_whole(entries, worth)
 
-        if self._asking.is_idle:
+        if self._asking.is_idle and self._roll_call.has_taken_part(now):
             self._asking.start(bring)
         return arrivals
 

@@ -22,6 +22,11 @@ _TRAVEL = 2  # calls after which claims are looked for
 _KEPT = 2  # roll calls. A solve that is further behind has no use for this one's notes
 
 
+def _last_before(now: int) -> int:
+    """The same in all solves, wherever each has begun."""
+    return (now - _TRAVEL) // _INTERVAL * _INTERVAL
+
+
 class RollCall:
     """One client's claims, for one operator whose first call has the number `first`."""
 
@@ -33,7 +38,7 @@ class RollCall:
         """Whether another solve has shown itself under the same names."""
 
     def is_due(self, now: int) -> bool:
-        return self._store.in_cluster and (now - self._first) % _INTERVAL == 0
+        return self._store.in_cluster and now % _INTERVAL == 0
 
     def claim(self, names: Iterable[Hashable], now: int) -> None:
         """Say that this client has had these locations in call `now`. Nobody waits for that."""
@@ -48,8 +53,11 @@ class RollCall:
 
     def scopes(self, names: Iterable[Hashable], now: int) -> list[bytes]:
         """Of the claims that vouch for the notes which call `now` takes."""
-        last = now - _TRAVEL - (now - _TRAVEL - self._first) % _INTERVAL
-        return [self._scope(name, last) for name in names]
+        return [self._scope(name, _last_before(now)) for name in names]
+
+    def has_taken_part(self, now: int) -> bool:
+        """Whether this solve had begun at that roll call. If not, any claim is another's."""
+        return _last_before(now) >= self._first
 
     def vouches(self, claims: list[Entry]) -> bool:
         """Whether a location with these claims belongs to one solve."""

@@ -129,8 +129,11 @@ class Lives:
         self.is_spread_told, self.spread = spread is not None, spread or 1.0
         """The number of values whose errors may meet in one value of the unknown."""
         if iterations is not None and iterations.start:
-            self.settling.inherited = doubts.inherited()
-            self.has_held = bool(self.settling.inherited)
+            self.inherit(doubts.inherited())
+
+    def inherit(self, doubt: doubts.Doubt | None) -> None:
+        """Before the first call: answer for the hits that the solve's save rests on."""
+        self.settling.inherited, self.has_held = doubt, bool(doubt)
 
     def doubt(self) -> doubts.Doubt | None:
         """What is yet to be judged on closing, if anything."""
