@@ -1,6 +1,7 @@
 """`linear` and split operators, where the inputs hide the function's strongest modes."""
 
 import time
+from contextlib import ExitStack
 
 import numpy as np
 import pytest
@@ -109,3 +110,25 @@ def test_measuring_costs_little_where_it_is_in_vain_and_starts_with_the_weak(
     assert clock[0] < exact_seconds * (1.03 if stiff == 32 else 0.8)
     assert stats["seconds_saved"] == pytest.approx(exact_seconds - clock[0])
     assert stiff < 32 or not stats["hits_local"]
+
+
+UNSEEN = pytest.mark.xfail(strict=True, raises=AssertionError, reason="no client sees the sum")
+
+
+@pytest.mark.parametrize("clients", [1, pytest.param(4, marks=UNSEEN)])
+def test_a_hidden_mode_of_a_sum_of_operators_does_not_grow(clients):
+    """The four terms share that mode, and no other."""
+    gains = 0.01 * (np.arange(SIZE) % 4 == np.arange(4)[:, None])
+    gains[:, 0] = 0.12
+    data = gains.sum(0) * np.append(0, np.random.default_rng(0).random(SIZE - 1))
+    options = {"job": "j", "geometry": {}, "tolerance": 0.1, "cost_rule": False, "memory": "8M"}
+    options["iterations"] = 80
+    with ExitStack() as stack:
+        caches = [stack.enter_context(nearhit.connect(None, **options)) for _ in range(clients)]
+        told = {"step": 1.9, "momentum": False, "detail": 10, "spread": 1}
+        terms = [caches[i % clients].linear(gains[i].__mul__, **told) for i in range(4)]
+        x = 0.98 * data / gains.sum(0)
+        for noise in np.random.default_rng(1).normal(0, 1e-9, 80):
+            x = x - 1.9 * (sum(term(x) for term in terms) - data)
+            x[0] += noise  # as a prox's rounding would
+            assert abs(x[0]) < 1e-5

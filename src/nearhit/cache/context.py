@@ -1,8 +1,10 @@
 """What the operators of one client share, and what a split one knows of other clients."""
 
 import threading
+from collections.abc import Hashable
 from dataclasses import dataclass, field
 from typing import Protocol
+from weakref import WeakValueDictionary
 
 import numpy as np
 
@@ -40,3 +42,5 @@ class Context:
     uncharged_locations: threading.Semaphore = field(
         default_factory=lambda: threading.Semaphore(UNCHARGED)
     )
+    takers: WeakValueDictionary[Hashable, set[str]] = field(default_factory=WeakValueDictionary)
+    """The `linear` operators that a solve has given one and the same input at a location."""

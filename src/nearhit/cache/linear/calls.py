@@ -339,6 +339,8 @@ class Calls:
         key, norm = self._context.sketch.of(x := numbers(call.x))
         if not norm < math.inf:
             key = zero
+        if not self._group:  # whose nodes would count differently
+            self._count_terms(place, key)
         orders, result = differences(key, place.path, _ORDERS), place.result
         place.path, place.trail, place.followed = orders[:_ORDERS], orders[:2], now
         if result and now < place.course.due:
@@ -369,6 +371,13 @@ class Calls:
             gram[4][4],
             *carried,
         ]
+
+    def _count_terms(self, place: Place, key: np.ndarray) -> None:
+        """By the last input, since other operators may have yet to get this one."""
+        same = self._driver, place.name, hash(key.tobytes())
+        takers = self._context.takers.setdefault(same, set())
+        takers.add(self._entries.declared.name)
+        place.course.terms, place.takers = max(len(place.takers), len(takers)), takers
 
     def _watch(self, calls: list[_Call], now: int) -> None:
         """Show `Settling` the inputs that bypass the cache. It costs one pass over each."""

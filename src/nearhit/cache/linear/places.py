@@ -57,6 +57,8 @@ class Place:
     seconds: float = 0.0  # of its function
     size: float = 0.0  # bytes
     keeping: float = 0.0  # seconds that storing its input took last
+    takers: set[str] = field(default_factory=set)
+    """The operators that have had its last input."""
     is_charged: bool = False
     is_busy: bool = False
     """Whether a call of it is under way."""

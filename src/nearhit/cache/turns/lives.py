@@ -92,11 +92,13 @@ class Course(msgspec.Struct, array_like=True):
     """The most that the operator can amplify any input, once that has been measured."""
     measured_for: float = 0.0
     """The step under which that bound was tight enough."""
+    terms: int = 1
+    """The operators that get its input. A solver adds their results up, and so their norms."""
 
     @property
     def most_gain(self) -> float:
         """What counts for the limit on stability."""
-        return max(self.gain, (self.norm or 0.0) / _EDGE)
+        return self.terms * max(self.gain, (self.norm or 0.0) / _EDGE)
 
     def learn(self, elapsed: float, moved: float, change: float, peak: float) -> None:
         """A new result differs from the last by these, and its input has `moved` by that norm."""
@@ -233,7 +235,7 @@ class Lives:
         if self.is_stiff(course):
             return (
                 "the step times the function's norm is too large: at least {:.2f}",
-                self.step * course.gain,
+                self.step * course.terms * course.gain,
             )
         if why := self.has_momentum and self.settling.hindrance(now):
             doubt = "the inputs move as under momentum, or under a longer step: "
