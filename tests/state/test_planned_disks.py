@@ -65,8 +65,10 @@ def job(request, make_rig, monkeypatch):
     needs = memory.MemoryNeeds.of(make_geometry(np.arange(9.0), 20, 64, 64, slices=8), nodes, 1)
     rows = ROWS // nodes  # which are whole pages
     needs = dataclasses.replace(needs, rows=0, volume=rows * DATA_ROW, solver=rows * STATE_ROW)
-    small_disks.limit(monkeypatch.setattr, rig.folder.parent / "disks", lambda _: needs.saves_disk)
-    (job := Job(rig)).new_team()
+    job = Job(rig)
+    job.room, job.needs = needs.saves_disk, needs
+    small_disks.limit(monkeypatch.setattr, rig.folder.parent / "disks", lambda _: job.room)
+    job.new_team()
     assert job.saves()
     return job
 
@@ -80,7 +82,10 @@ def test_it_saves_while_a_node_is_away_and_after_its_return(job):
         job.new_team()
 
 
-def test_it_saves_once_a_node_has_brought_third_copies_back(job):
+@pytest.mark.parametrize("plan", ["today's", "without room for a lost node"])
+def test_it_saves_once_a_node_has_brought_third_copies_back(job, plan):
+    if plan != "today's":  # as earlier releases made it, and a twentieth
+        job.room = int(1.05 * 2 * job.needs.one_copy_disk)
     job.rig.stop("n1"), job.new_team()
     job.rig.start("n1"), job.new_team()
     assert job.saves()

@@ -110,3 +110,24 @@ def test_a_leaders_own_tight_disk_does_not_make_the_others_share(one_copy, tmp_p
         2,
         4,
     ]
+
+
+FILLED_BY_THE_LAST_SAVE = """
+import glob, sys, time
+from msgspec.structs import replace
+from nearhit.recon.worker import finishing, output_room
+sys.addaudithook(lambda event, given: event == "nearhit.state" and given[0] == "commit.started"
+    and given[1]["iteration"] == 4 and time.sleep(1))
+measure, run = output_room.output_disk, finishing.Finishing.run
+output_room.output_disk = lambda spec: replace(measure(spec), free=0)
+def checked(self, *given):
+    assert not glob.glob(self.team.members[0].data_dir + "/state/*/1-2-*.pack"), "no room"
+    run(self, *given)
+finishing.Finishing.run = checked
+"""
+
+
+def test_the_volume_waits_for_the_room_that_the_last_save_frees(one_copy, tmp_path, monkeypatch):
+    leave_free(monkeypatch, tmp_path, 1 << 40, FILLED_BY_THE_LAST_SAVE)
+    job = OPTIONS | {"iterations": 4, "save_every": 2}
+    assert nearhit.reconstruct(tmp_path / "scan.h5", out=tmp_path / "v.h5", **job).saved[-1] == 4
