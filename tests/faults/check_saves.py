@@ -21,6 +21,7 @@ class Save:
     offered: float  # to the registry
     known: float  # some process had seen it in the record
     needed_until: float = NEVER
+    copies: int = 2
 
     @property
     def packs(self):
@@ -55,6 +56,7 @@ class Record:
                 tiles = {name: place[0] for name, place in commit.tiles.items()} if commit else {}
                 began = commit.t if commit else at
                 last = Save(iteration, epoch, manifest, tiles, began, at, version.t)
+                last.copies = getattr(version, "copies", last.copies)
                 self.saves.append(last)
 
 
@@ -158,23 +160,26 @@ def _whole_generations(record, staged):
 
 
 def _collection(history, record, disks, skew):
-    """A needed pack loses a copy only when a leader sheds it, and two other disks have it sound."""
+    """A needed pack loses a copy only if a leader sheds it. At that very moment the sound copies
+    that are left must be as many as the save has, and as far apart as that number allows."""
     several_hosts = len({copy.host for copies in disks.copies.values() for copy in copies}) > 1
+    racks = {node: rack for e in history.of("racks") for node, rack in e.racks.items()}
 
-    def was_surplus(pack, copy):
-        orders = [
-            e.t for e in history.of("shedding") if pack in e.packs and e.t < copy.deleted + skew
-        ]
-        if not orders:
-            return False
-        left = disks.holders(pack, copy.deleted + skew, since=orders[-1])
-        sound = [other for other in left if other.damaged > orders[-1]]
-        return len({other.host if several_hosts else other.disk for other in sound}) > 1
+    def was_surplus(save, pack, copy):
+        at = copy.deleted + skew
+        left = [other for other in disks.holders(pack, at) if other.damaged > at]
+        places = {other.host if several_hosts else other.disk for other in left}
+        kept = {racks.get(other.node) for other in left}
+        return (
+            any(pack in event.packs and event.t < at for event in history.of("shedding"))
+            and len(places) >= save.copies
+            and (racks.get(copy.node) in kept or len(kept) >= save.copies)
+        )
 
     for save in record.saves:
         for pack in save.packs:
             for copy in disks.copies[pack]:
-                if copy.deleted + skew < save.needed_until and not was_surplus(pack, copy):
+                if copy.deleted + skew < save.needed_until and not was_surplus(save, pack, copy):
                     what = f"{copy.node} deleted {pack} at {copy.deleted:.3f}"
                     yield Violation("safe collection", f"{what}, which {save} needed")
 

@@ -125,6 +125,7 @@ def _ledger_entry(value):
     saved = record["saved"]
     return {name: record[name] for name in ("run", "epoch", "status", "discarded")} | {
         "saved": saved and [saved["iteration"], saved["epoch"], saved["manifest"][2]],
+        "copies": saved and saved.get("copies", 2),
         "sum": zlib.crc32(value),
     }
 
@@ -186,6 +187,8 @@ def _(module):
         self.recorded_as = {"job": job, "epoch": epoch}
         create(self, cluster, job, epoch, me, team, *more, **options)
         note("epoch", team=[member.name for member in team], **self.recorded_as)
+        if racks := {disk.node: disk.rack for disk in self._placement.disks if disk.rack}:
+            note("racks", racks=racks)
 
     @around(module.Saver, "stage")
     def _(stage, self, iteration, tiles, *more):

@@ -165,23 +165,37 @@ def test_a_drain_must_save_its_last_iteration(tmp_path, unsaved, empty_epochs):
     assert rollbacks(tmp_path, *done, drain) == ["no needless rollback"] * unsaved
 
 
+SHED = {"kind": "shedding", "packs": ["a.pack"], "t": 5}
+DAMAGE = {"kind": "disk damaged", "path": "/b", "packs": ["a.pack"]}
+WIPE = {"kind": "disk replaced", "path": "/b", "packs": [], "wiped": False}
+
+
 @pytest.mark.parametrize(
-    ("disks", "is_shed", "is_damaged", "is_safe"),
-    [("abc", True, False, True), ("abc", False, False, False), ("abc", True, True, False),
-     ("ab", True, False, False)],
-)  # fmt: skip
-def test_a_needed_pack_may_lose_only_a_third_copy_that_was_shed(
-    tmp_path, disks, is_shed, is_damaged, is_safe
+    ("disks", "copies", "more", "is_safe"),
+    [
+        ("abc", 2, [SHED], True),
+        ("abc", 2, [], False),
+        ("ab", 2, [SHED], False),
+        ("abc", 3, [SHED], False),
+        ("abcd", 3, [SHED], True),
+        *(
+            ("abc", 2, [SHED, f | {"began": t, "t": t}], False)
+            for f in (DAMAGE, WIPE)
+            for t in (4, 6)
+        ),
+        ("abc", 2, [SHED, {"kind": "racks", "racks": {"a": "x", "b": "y", "c": "y"}}], False),
+        ("abc", 2, [SHED, {"kind": "racks", "racks": {"a": "x", "b": "x", "c": "y"}}], True),
+    ],
+)
+def test_a_needed_pack_may_lose_only_a_surplus_copy_that_was_shed(
+    tmp_path, disks, copies, more, is_safe
 ):
-    events = [version(1, 1, [2, 1, "a.pack"], 3)]
+    events = [version(1, 1, [2, 1, "a.pack"], 3) | {"copies": copies}, *more]
     for disk in disks:
         syncs = [f"/{disk}/state/run/draft", f"/{disk}/state/run", f"/{disk}/state", f"/{disk}"]
-        events += [
-            {"kind": "rename", "source": syncs[0], "path": f"{syncs[1]}/a.pack", "disk": disk}
-        ]
+        path = f"{syncs[1]}/a.pack"
+        events += [{"kind": "rename", "source": syncs[0], "path": path, "disk": disk}]
         events += [{"kind": "fsync", "path": p, "began": 1, "t": 2, "pid": 1} for p in syncs]
-    damage = {"kind": "disk damaged", "path": "/b", "packs": ["a.pack"], "began": 4, "t": 4}
-    events += [damage] * is_damaged + [{"kind": "shedding", "packs": ["a.pack"], "t": 5}] * is_shed
-    write(tmp_path, *events, {"kind": "delete", "path": "/a/state/run/a.pack", "t": 6})
+    write(tmp_path, *events, {"kind": "delete", "path": "/a/state/run/a.pack", "t": 7})
     found = check_saves.check(Reader(tmp_path).refresh(), Counter())
     assert [violation.rule for violation in found] == ["safe collection"] * (not is_safe)

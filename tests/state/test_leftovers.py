@@ -13,8 +13,10 @@ from nearhit.state.disks.peers import Peers
 from nearhit.state.errors import SaveDelayed
 from nearhit.state.packs import KEPT_FREE
 from nearhit.state.records import by_pack
+from nearhit.state.saves.leaving import jobs_that_need
 from nearhit.state.saves.placement import disk_of
 from tests.jobs.own_solver import check, launch, stirring
+from tests.recon.jobs import wait_for
 from tests.state import small_disks
 from tests.state.rig import back_up, no_space, on_disk, recall, spoil
 
@@ -37,6 +39,22 @@ def test_a_programs_failed_saves_leave_nothing(make_rig, hooks, first):
 
     check(launch(rig, 1, stirring(first, then=fail)), 0, first)
     assert len(seen) == 4 and all(each == seen[0] for each in seen)
+
+
+def test_a_disk_that_was_away_loses_its_part_of_a_failed_save_and_can_be_drained(make_rig, hooks):
+    rig = make_rig("ab")
+
+    def fail(state):
+        hooks.append(lambda step, _: step == "commit.started" and rig.stop("n1"))
+        state.save(1), state.wait()
+        hooks.clear()
+        assert packs(rig)
+        rig.start("n1"), rig.drain("n1")
+        wait_for(lambda: not jobs_that_need(rig, rig.nodes["n1"]), "its release", 20)
+        assert not packs(rig)
+        state.save(2)
+
+    check(launch(rig, 1, stirring(0, then=fail)), 0, 0)
 
 
 def test_a_launch_deletes_an_unfinished_first_save_before_it_makes_its_own(make_rig, hooks):
@@ -87,7 +105,7 @@ def test_a_commit_without_an_answer_keeps_its_packs_until_the_registry_has_ruled
             savers[0].clear_away(iteration + 1, first)
             assert {path.name.split("-")[1] for path in packs(rig)} == {"1", "2"}
     running = rig.secure(savers, 2, "running")
-    savers[0].resolve_doubt(first)
+    savers[0].clear_failed([3, 4], first)
     assert all(len(rig.holders(tile.pack)) == 2 for tile in running)
     assert any(rig.holders(json.loads(held[0][2])["saved"]["manifest"][2])) == bool(late)
     savers[0].clear_away(5, first)

@@ -16,6 +16,7 @@ The leader deletes them as soon as they fail, by the same order as after a commi
 
 A commit that got no answer may still take effect, and an election may finish one whose manifest is stored. So the leader first notes in the record that it gives that manifest up, which also voids a late swap.
 If the record then shows it as committed, it is the last save. Until the registry answers, that one save stays, and later ones are deleted before they reach it.
+The leader also clears them from a disk that returns or begins to drain. At first it didn't, and an independent retest, which a model ran, found such a disk bound for as long as a program began no new save.
 Retrying the swap without end was rejected: a program's next `save` would wait for the registry.
 
 ## Surplus copies

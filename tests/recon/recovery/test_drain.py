@@ -8,7 +8,6 @@ from nearhit.cluster.handle import Cluster
 from nearhit.state.ledger import list_jobs
 from tests.cluster.rig import up_names
 from tests.recon.jobs import command, start_recon, wait_for
-from tests.recon.recovery.test_changing_nodes import nodes as nodes
 
 
 def test_a_node_shows_that_it_drains_and_sigint_cuts_that_short(scan, tmp_path, gate):

@@ -16,7 +16,6 @@ from nearhit.recon.command.collecting import collect
 from nearhit.state.ledger import list_jobs
 from tests.recon.jobs import TILT, distance, read, start_recon, wait_for
 from tests.recon.killed_commands import BLIND, HELD_AT_THE_END, at_start, finish
-from tests.recon.recovery.test_changing_nodes import nodes as nodes
 
 ITERATIONS = 30
 OPTIONS = {"lamino_angle": TILT, "slices": 16, "iterations": ITERATIONS, "no_cache": True}

@@ -12,6 +12,7 @@ from nearhit import NearhitError
 from nearhit.backends.host.arrays import Form
 from nearhit.lamino.geometry import make_geometry
 from nearhit.recon.job.memory import MemoryNeeds
+from nearhit.state.packs import KEPT_FREE
 from tests.recon.jobs import TILT, command, distance, read, simulate
 
 SIZE, SLICES = 64, 16
@@ -103,7 +104,8 @@ capacity.os.stat = lambda path: types.SimpleNamespace(st_dev=str(path).endswith(
 
 
 def test_a_leaders_own_tight_disk_does_not_make_the_others_share(one_copy, tmp_path, monkeypatch):
-    leave_free(monkeypatch, tmp_path, OUTPUT + int(1.6 * one_copy), OTHER_DEVICES)
+    free = OUTPUT + int(1.2 * (one_copy - 2 * KEPT_FREE)) + 3 * KEPT_FREE
+    leave_free(monkeypatch, tmp_path, free, OTHER_DEVICES)
     job = OPTIONS | {"nodes": 3, "iterations": 4, "save_every": 2}
     assert nearhit.reconstruct(tmp_path / "scan.h5", out=tmp_path / "v.h5", **job).saved == [
         0,

@@ -9,7 +9,7 @@ import threading
 import time
 from collections.abc import Callable, Iterator
 from concurrent.futures import Executor
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 from enum import IntFlag
 from functools import partial
 
@@ -102,7 +102,9 @@ class Saving:
         self._tried = max(saved, default=0)
         """The iteration of the last save that was begun."""
         self._furthest_tried = 0
-        self._doubting = threading.Lock()
+        self._failed: tuple[int, ...] = ()
+        """Leader: the iterations whose saves have failed since the last commit."""
+        self._clears_later = False
         self.seconds: list[float] = []
         self._delay = "" if saver.can_save else _ONE_DISK
         self._slow_disks: set[str] = set()
@@ -535,16 +537,24 @@ class Saving:
         except (OSError, SaveDelayed, RegistryUnavailable, StateLost):
             if self._mesh.rank == 0:
                 self._clear_away()
-                if self._saver.is_in_doubt and self._doubting.acquire(blocking=False):
-                    threading.Thread(target=self._resolve_doubt, name="doubt", daemon=True).start()
+                if 0 < iteration != self.iterations:  # only those two are ever tried again
+                    self._failed = (*self._failed, iteration)
+                if not self._clears_later:
+                    self._clears_later = True
+                    threading.Thread(target=self._clear_later, name="failed", daemon=True).start()
             raise
 
-    def _resolve_doubt(self) -> None:
-        """The next save may need that room, and have no second try."""
+    def _clear_later(self) -> None:
+        """What a silent registry or an absent disk has kept of failed saves. It would take the
+        next save's room, and hold up that disk's drain."""
+        cleared = None
         with self._ending_the_epoch():
-            while self._saver.is_in_doubt and not self._mesh.ended.wait(LOOK_SECONDS):
-                self._saver.resolve_doubt(self.manifest)
-        self._doubting.release()
+            while not self._mesh.ended.wait(LOOK_SECONDS):
+                with suppress(OSError, SaveDelayed, RegistryUnavailable, StateLost):
+                    disks = (failed := self._failed) and self._saver.disks_up()
+                    if self._saver.is_in_doubt or (disks and disks != cleared):
+                        self._saver.clear_failed(failed, self.manifest)
+                        cleared = disks
 
     def _complete(
         self, iteration: int, order: Order, staged: list[list[Staged]] | str, meta: bytes
@@ -578,6 +588,7 @@ class Saving:
         self._keep(manifest)
         self._lasting = self._lasting_of(tiles)
         self.saved.append(iteration)
+        self._failed = tuple(later for later in self._failed if later > iteration)
 
     def _keep(self, manifest: Manifest) -> None:
         """Leader: this is the last save. From the first one on, a thread guards its copies."""

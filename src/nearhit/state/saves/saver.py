@@ -70,7 +70,6 @@ _READERS_A_CORE = 2
 _PROMPT_SECONDS = 0.25
 _LOOK_SECONDS = 5.0
 _SETTLING_SECONDS = 1.0
-_PASSING = RegistryUnavailable, OSError, SaveDelayed, StateLost
 
 
 @waits.on(waits.PEER)
@@ -349,16 +348,21 @@ class Saver:
                 self._saved, self._committed, self._saves = record.saved, manifest, record.saves
                 self.on_late_commit(manifest)
 
-    def resolve_doubt(self, last: Manifest | None) -> None:
-        """Delete the save that `is_in_doubt`, if the registry rules it out. Others may run."""
-        with suppress(*_PASSING):
-            self._ledger.read()  # so that no commit waits here for a silent one
-            with self._committing:
-                if doubted := self._in_doubt:
-                    self._settle()
-                    packs = self._packs_of(last) if self._saved else []
-                    dead = {contents.pack for contents in _all_packs(*doubted)}
-                    self._collect(doubted[0].iteration + 1, packs, only=dead)
+    def clear_failed(self, iterations: Collection[int], last: Manifest | None) -> None:
+        """Delete the saves of these `iterations`, which are never tried again, and the one that
+        `is_in_doubt` if the registry rules it out. Others may be under way."""
+
+        def has_failed(pack: str) -> bool:
+            return pack in doubted or any(is_pack_of(pack, self._epoch, n) for n in iterations)
+
+        self._ledger.read()  # so that no commit waits here for a silent one
+        with self._committing:
+            doubted = {c.pack for c in _all_packs(*self._in_doubt)} if self._in_doubt else set()
+            before = max([*iterations, self._in_doubt[0].iteration if self._in_doubt else 0]) + 1
+            self._settle()
+            self._peers.silent.clear()
+            packs = self._packs_of(last) if self._saved else []
+            self._collect(before, packs, self._copies(refresh=True), only=has_failed)
 
     def clear_away(self, before: int, last: Manifest | None, and_surplus: bool = True) -> None:
         """Leader, while no save is under way: delete all that the `last` save can do without.
@@ -367,7 +371,8 @@ class Saver:
         Surplus copies take longer, since the others are read through.
         """
         waiting = self._waiting("the nodes' disks to delete failed saves")
-        with self._committing, waiting, suppress(*_PASSING):
+        failures = suppress(RegistryUnavailable, OSError, SaveDelayed, StateLost)
+        with self._committing, waiting, failures:
             self._peers.check_open()
             if not self._is_unanswered:
                 with suppress(RegistryUnavailable):
@@ -600,7 +605,7 @@ class Saver:
         before: int,
         packs: list[PackContents],
         listed: Copies | None = None,
-        only: Collection[str] | None = None,
+        only: Callable[[str], bool] | None = None,
     ) -> None:
         """Send the last save's receipt, and have all but its `packs` deleted that is from an
         earlier epoch or from `before` that iteration, or `only` some of that.
@@ -617,8 +622,8 @@ class Saver:
 
         with suppress(OSError, Fenced, SaveDelayed, RegistryUnavailable):
             receipt, unneeded = self._receipt(), (listed or self._copies()).other_packs(keep)
-            if only is not None:
-                unneeded = {id_: [p for p in held if p in only] for id_, held in unneeded.items()}
+            if only:
+                unneeded = {id_: [*filter(only, held)] for id_, held in unneeded.items()}
             order = protocol.Collect(before, unneeded, receipt, spared)
             self._peers.broadcast(order, self._placement.disks)
             self._departed.collect(self._present, collect)
