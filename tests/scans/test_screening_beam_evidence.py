@@ -229,3 +229,12 @@ def test_a_decay_beside_a_faint_sample_in_noisy_air_gets_its_true_level(tmp_path
     beam = np.linspace(1, 0.9, len(scan.data))
     found = for_a_job(write_lit(tmp_path / "s.h5", scan, beam), scan.tilt).beam
     assert abs(np.log(found / beam).mean()) < 0.02 * scan.attenuation().mean()
+
+
+def test_air_whose_level_the_other_pixels_contradict_is_asked_about(tmp_path):
+    """Its patches are 3.4% of the sample's attenuation off."""
+    scan = plain_scans.make(236)
+    path = write_lit(tmp_path / "s.h5", scan, np.linspace(1, 0.9, len(scan.data)))
+    with pytest.raises(NearhitError, match=r"two measures of its air.*--air.*--beam changing"):
+        for_a_job(path, scan.tilt)
+    assert for_a_job(path, scan.tilt, beam="changing").beam

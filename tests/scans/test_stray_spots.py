@@ -99,6 +99,36 @@ def test_spots_are_filled_in_normalised_frames(tmp_path, normalised):
     assert error(tmp_path, made, normalised=normalised) < 0.022
 
 
+@pytest.mark.parametrize("rows", [2, 4, 7])
+def test_spots_are_filled_in_a_thin_band(tmp_path, rows):
+    made, band = scan_of(IN_AIR), {"start_row": 20, "end_row": 20 + rows}
+    made.attenuation = IN_AIR[:, 20 : 20 + rows]
+    clean = error(tmp_path, made, **band)
+    sprinkle(made.frames, (2, 2), count=6)
+    assert error(tmp_path, made, **band) < 1.3 * clean
+
+
+def test_spots_of_a_lone_flat_are_filled_in_a_single_row(tmp_path):
+    made, band = scan_of(IN_AIR, flats=1), {"start_row": 20, "end_row": 21}
+    made.attenuation = IN_AIR[:, 20:21]
+    clean = error(tmp_path, made, **band)
+    made.flats[0, 20, 30:33] += PHOTONS // 2 + PHOTONS // 4
+    assert error(tmp_path, made, **band) < 1.3 * clean
+
+
+@pytest.mark.parametrize("photons", [6, 8])
+def test_spots_are_filled_under_a_few_photons(tmp_path, photons):
+    sprinkle((made := scan_of(IN_AIR, photons=photons)).frames, (2, 2), light=(0.04, 0.2))
+    assert np.mean(read(tmp_path, made)[0] < -2.5) < 1e-4, "left in, they are 2e-3 of the pixels"
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no one pixel stands out enough")
+def test_faint_spots_in_a_lone_flat_are_filled(tmp_path):
+    clean = error(tmp_path, made := scan_of(IN_AIR, flats=1))
+    sprinkle(made.flats, (3, 3), count=6, light=(0.15, 0.25))
+    assert error(tmp_path, made) < 1.1 * clean
+
+
 def test_frames_with_spots_read_alike_in_any_batches(tmp_path):
     sprinkle((made := scan_of(IN_AIR)).frames, (2, 2))
     np.testing.assert_array_equal(read(tmp_path, made)[0], read(tmp_path, made, at_once=7)[0])
@@ -117,8 +147,10 @@ LINED_UP = WIDE - 1.5 * ((ROWS % 8 < 2) & (COLUMNS % 8 < 2)) * (DEGREES % 180 ==
 
 
 @pytest.mark.parametrize("sample", [PORES, FOCI, LINED_UP], ids=["pores", "foci", "lined up"])
-def test_the_samples_own_bright_points_are_no_spots(tmp_path, sample):
-    assert not read(tmp_path, scan_of(sample), beam="steady")[1].spots
+@pytest.mark.parametrize("rows", [(0, HEIGHT), (16, 17), (24, 28)], ids=str)
+def test_the_samples_own_bright_points_are_no_spots(tmp_path, sample, rows):
+    band = {"start_row": rows[0], "end_row": rows[1]}
+    assert not read(tmp_path, scan_of(sample), beam="steady", **band)[1].spots
 
 
 def test_pores_stay_where_spots_are_filled(tmp_path):

@@ -12,7 +12,7 @@ release: 0.6.0
 - **Tried:** Choosing patches by their noise, lightness or number, holding the air to the flats beside it, and a least precision for air. Together they left the figures above.
 - **Partly mended:** A group forms around the clearest patches, so it is too bright. Unless the flats show its level, that is now the median of all patches that are as still and within 2%.
   Those 1,200 scans went from 40 wrong to 22, and 720 fresh ones from 16 to 18, with both new ones just over the limit. Under a strong flicker on a decay, 180 scans went from 17 to 4.
-- **Not tried:** Measuring the level over all pixels outside the sample's outline, in place of patches.
+- **All pixels outside the outline** were [tried later](../../decisions/reading/a-second-measure-of-the-air.md), and now raise a question where they disagree.
 - **Test:** an expected failure in `tests/scans/test_screening_beam_evidence.py`.
 
 ## A strong flicker hides plain air

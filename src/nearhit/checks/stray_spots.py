@@ -33,7 +33,7 @@ _LARGER_PARTS_SHARE = 0.01  # of the pixels
 _MOST_SPOTTED_SHARE = 0.15
 _LEAST_LIGHT = 0.1  # beyond that, in transmission; a lone photon behind a dense part has less
 _NOISE_DEVIATIONS = 10  # beyond that too, which no pixel of a whole scan reaches by chance
-_MOST_NOISE = 0.3  # of the open beam; under so few photons, a flat's noise makes spots
+_MOST_NOISE = 0.3  # of the open beam, in the mean flat; beyond that, its noise makes spots
 _LEAST_OUTSHINING = 1 / 3  # of the peaks
 _MOST_RETURNING = 0.5  # of the peaks
 _MOST_RETURNING_OVER_CHANCE = 0.05
@@ -55,7 +55,7 @@ class _Seen(NamedTuple):
 
 def with_spots(scan: Scan, for_a_job: bool = True) -> Scan:
     """The scan, with corrections for any stray spots in its projections and references."""
-    if scan.layout.format == "recipe" or min(scan.projections.frame_shape) < spots.SMALLEST_SIDE:
+    if scan.layout.format == "recipe" or scan.raw_width < spots.LEAST_WIDTH:
         return scan
     if scan.source.holds_phase:
         return scan
@@ -126,7 +126,8 @@ class _Search:
         middle = self._repaired(len(self._order) // 2)
         self.noise = max(scan.references().noise, noise_of(self._passed(middle)))
         is_phase = self._is_logarithm and noise_of(middle) > _MOST_NOISE_IN_LOGARITHMS
-        self.can_tell = self.noise < _MOST_NOISE and not is_phase
+        flats = len(scan.flats) if scan.flats else 1
+        self.can_tell = self.noise < _MOST_NOISE * math.sqrt(flats) and not is_phase
 
     def _repaired(self, place: int) -> np.ndarray:
         view = int(self._order[place])

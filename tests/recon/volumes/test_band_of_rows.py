@@ -75,13 +75,17 @@ def test_only_a_given_slab_is_confirmed_by_beating_the_other_sign(slab, monkeypa
     assert look.confirms(Where(45, 0, 48)) == bool(slab)
 
 
-@pytest.mark.xfail(
-    raises=AssertionError, strict=True, reason="without a slab, its depth is not checked"
-)
 def test_a_band_whose_whole_depth_is_air_stops():
     frames = seen(balls(130, 22, 28, 4000, 0.01), TURN, 45, 12)
     frames += np.random.default_rng(1).normal(0.4, 0.02, frames.shape)
     assert verdict(frames, TURN, Given(45, 50.3, is_cropped=True, is_off_middle=True)).finding
+
+
+@pytest.mark.parametrize("middle, stops", [(26, True), (-26, True), (6, False)])
+def test_the_whole_depth_stops_if_a_plate_lies_outside_the_frame(middle, stops):
+    frames = seen(balls(150, middle - 3, middle + 3, 3500, 0.01), TURN, 35, 24)
+    finding = verdict(frames, TURN, Given(35, 50.3)).finding
+    assert (finding and finding.cause) == ("beyond" if stops else None)
 
 
 @pytest.mark.xfail(raises=AssertionError, strict=True, reason="a smaller tilt fits it better")

@@ -153,7 +153,8 @@ class _Examination:
             if not views.is_plausible:
                 self._look("end", "broad")
                 finding = self._faint_tilt(where)
-            finding = finding or self._thicker(where, views) or self._doubted(where, stated)
+            finding = finding or self._thicker(where, views) or self._beyond_the_frame(where)
+            finding = finding or self._doubted(where, stated)
             finding = finding or self._cut_at_a_face(where, views)
         if finding and finding.cause == "tilt":
             finding = replace(finding, sure_tilt=_by_another_convention(given.tilt, finding.value))
@@ -473,12 +474,19 @@ class _Examination:
             plate = Plate(*fitted)
             if plate.passes_the_slab and plate.beats(*rings):
                 return Finding("slab")
-        if self._is_cut:
-            parts = self._ask([replace(each, beyond=True) for each in depths])
-            energy = Energy(*np.sum(parts, axis=0).reshape(len(Energy._fields), -1))
-            if energy.peaks_beyond(self._sampling.shape[0]):
-                return Finding("beyond")
         return None
+
+    def _beyond_the_frame(self, where: Where) -> Finding | None:
+        """Whether the sharpest structure lies past the given slab and the frame's own depth."""
+        given, height = self._given, self._sampling.shape[0]
+        if not (self._is_cut and given.tilt):
+            return None
+        rows = self._slab_rows(given.tilt) if given.slab else (-height / 2, height / 2)
+        parts = self._ask(
+            [Depths(*where, rows, at, _DEPTH_PARTS, True) for at in range(_DEPTH_PARTS)]
+        )
+        energy = Energy(*np.sum(parts, axis=0).reshape(len(Energy._fields), -1))
+        return Finding("beyond") if energy.peaks_beyond(height) else None
 
     def _cut_at_a_face(self, where: Where, views: Attempt) -> Finding | None:
         """Whether structure lies just beyond a face, where the focus takes it for blur."""

@@ -8,6 +8,7 @@ import numpy as np
 
 from nearhit.checks.screening import air, covered, named_air, rims
 from nearhit.checks.screening.air import AIR, Air, Trend
+from nearhit.checks.screening.clear_pixels import attenuation_of_air
 from nearhit.checks.screening.reference_judge import FlatBeam, ReferenceJudge
 from nearhit.checks.screening.seen_frames import MOST_ATTENUATION
 from nearhit.errors import NearhitError
@@ -19,6 +20,7 @@ from nearhit.scans.scan import Scan
 _BESIDE = 0.02  # of the scan: a projection this near to the flats had their beam
 _LEAST_BRIGHTER = 0.0025  # in attenuation: air that is brighter than the flats throughout
 _SURE = 3  # times the air's noise, or its usual step from view to view
+_LEVELS_APART = 1.5  # times the change that matters, since either measure has its own error
 _MOMENTS = 8  # parts of the scan, in each of which air must show the beam through its noise
 _DARKEST_AIR = 0.05  # in attenuation: a named part that is darker may be a plate under any beam
 
@@ -73,8 +75,31 @@ class BeamJudge(ReferenceJudge):
                 course = np.interp(
                     scan.numbers, scan.numbers[at], added - (0 if is_brighter else offset or 0)
                 )
-                self._follow("the air beside the sample", self._steady * np.exp(-course))
+                strengths = self._steady * np.exp(-course)
+                if self._checks and not scan.source.beam:
+                    self._check_level(strengths, at, 2 * least)
+                self._follow("the air beside the sample", strengths)
             return
+
+    def _check_level(self, strengths: np.ndarray, at: np.ndarray, matters: float) -> None:
+        """Asks if the pixels outside the sample's outline contradict the patches' level."""
+        known = Corrections(
+            tuple(each for each in self._left_out if each.kind != "projection"),
+            tuple(strengths.tolist()),
+            self._pixels.gap_values,
+            dark_light=self._dark_light,
+            dead=self._pixels.dead,
+        )
+        left = 0.0
+        with suppress(NearhitError):  # a frame that can't be prepared is named later
+            left = abs(attenuation_of_air(self._scan.with_corrections(known), at[self._chosen[at]]))
+        if left > _LEVELS_APART * matters:
+            ask(
+                f"the beam of {self._scan.source.path} differs from the flats', and two measures "
+                f"of its air are {left:.2%} apart, which matters beside this sample",
+                Answer({"air": "X0:X1"}, "with columns that the sample never enters"),
+                Answer({"beam": "changing"}, "to go by the clearest patches, which is less exact"),
+            )
 
     def _offset_beside_the_flats(
         self, found: Air, at: np.ndarray, flat_beams: list[FlatBeam], mean: float

@@ -22,7 +22,7 @@ _BESIDE = np.array([[-1, 0, 0, 1], [0, -1, 1, 0]])  # steps down and across
 _SMOOTHINGS = 3  # for each pixel of a ring's radius
 LARGEST_SPOT = max(_RADII)
 """The longest side of a spot whose pixels all have a clear ring."""
-SMALLEST_SIDE = max(_RADII) + 2
+LEAST_WIDTH = max(_RADII) + 2
 """Of a frame in which spots can be told."""
 
 
@@ -97,7 +97,7 @@ def smooth_over(frame: np.ndarray, indices: np.ndarray, times: int) -> None:
 
 def remove_spots(frame: np.ndarray, spots: Spots, is_logarithm: bool) -> int:
     """Fill a contiguous frame's spots in place, and count their pixels."""
-    if min(frame.shape) < SMALLEST_SIDE:
+    if frame.shape[1] < LEAST_WIDTH:
         return 0
     passed = as_transmission(frame) if is_logarithm else frame
     if not len((peaks := find_peaks(passed, spots.noise, spots.floor)).rows):
@@ -145,14 +145,18 @@ def _suspects(
 def _ring_levels(
     frame: np.ndarray, rows: np.ndarray, columns: np.ndarray, radius: int
 ) -> tuple[np.ndarray, np.ndarray]:
-    """The median and the second brightest of each pixel's ring, as far as that is in the frame."""
+    """The median and the second brightest of each pixel's ring, as far as that is in the frame.
+
+    In a single row an edge crosses the ring in only one pixel, so there it is the brightest.
+    """
     steps = _square(radius)
     places, inside = _places(
         frame.shape, rows, columns, steps[:, np.abs(steps).max(axis=0) == radius]
     )
     ring = np.sort(np.where(inside, frame.take(places, mode="clip"), -np.inf), axis=1)
     middle = ring.shape[1] - (inside.sum(axis=1) + 1) // 2
-    return ring[np.arange(len(ring)), middle.clip(max=ring.shape[1] - 2)], ring[:, -2]
+    top = ring.shape[1] - min(len(frame), 2)
+    return ring[np.arange(len(ring)), middle.clip(max=top)], ring[:, top]
 
 
 def _square(radius: int) -> np.ndarray:

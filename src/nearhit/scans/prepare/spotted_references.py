@@ -69,7 +69,7 @@ def mend_lone_dark(dark: np.ndarray, flat: np.ndarray) -> int:
     """Fill the spots that the flat lacks, in place, and count their pixels."""
     if (
         not (beam := np.nanmedian(flat[_SOME] - dark[_SOME])) > 0
-        or min(dark.shape) < spots.SMALLEST_SIDE
+        or dark.shape[1] < spots.LEAST_WIDTH
     ):
         return 0
     level = np.nanmedian(dark[_SOME])
@@ -93,7 +93,7 @@ def mend_lone_flat(response: np.ndarray, passed: np.ndarray) -> int:
     from scipy.ndimage import uniform_filter  # slow to import, and seldom needed
 
     is_lit = (passed > 0) & (response > 0) & np.isfinite(response)
-    if not is_lit.any() or min(response.shape) < spots.SMALLEST_SIDE:
+    if not is_lit.any() or response.shape[1] < spots.LEAST_WIDTH:
         return 0
     ratio = np.divide(response, passed, out=np.zeros_like(response), where=is_lit)
     ratio = np.minimum(ratio / np.median(ratio[is_lit]), _LARGEST_RATIO)
