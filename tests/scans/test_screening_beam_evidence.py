@@ -238,3 +238,12 @@ def test_air_whose_level_the_other_pixels_contradict_is_asked_about(tmp_path):
     with pytest.raises(NearhitError, match=r"two measures of its air.*--air.*--beam changing"):
         for_a_job(path, scan.tilt)
     assert for_a_job(path, scan.tilt, beam="changing").beam
+
+
+@pytest.mark.parametrize("beam", [0.92, 0.96, 0.98])
+def test_a_steadily_weaker_beam_is_asked_about(tmp_path, beam):
+    path = write_exchange(tmp_path / "s.h5", scan_with(beam * WIDE_AIR))
+    with pytest.raises(NearhitError, match=r"darker than the flats.*--beam steady.*--air X0:X1"):
+        for_a_job(path)
+    assert for_a_job(path, beam="steady") == Corrections()
+    np.testing.assert_allclose(for_a_job(path, air="0:4", beam="changing").beam, beam, atol=0.002)

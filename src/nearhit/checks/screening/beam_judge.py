@@ -22,6 +22,7 @@ _LEAST_BRIGHTER = 0.0025  # in attenuation: air that is brighter than the flats 
 _SURE = 3  # times the air's noise, or its usual step from view to view
 _LEVELS_APART = 1.5  # times the change that matters, since either measure has its own error
 _MOMENTS = 8  # parts of the scan, in each of which air must show the beam through its noise
+_WEAKEST_BEAM = 0.1  # in attenuation: a darker shade over the whole view is taken for a plate
 _DARKEST_AIR = 0.05  # in attenuation: a named part that is darker may be a plate under any beam
 
 
@@ -236,6 +237,8 @@ class BeamJudge(ReferenceJudge):
                 Answer({"flat_file_name": "FILE"}, "with the right flats"),
                 Answer({"beam": "steady"}, "to take their mean"),
             )
+        if self._checks and change <= least and not self._range_differs:
+            self._ask_about_an_even_shade(attenuation, least)
         if change <= least or (self._range_differs and self._checks):
             return False
         with suppress(NearhitError):  # a frame that can't be prepared is named later
@@ -248,6 +251,20 @@ class BeamJudge(ReferenceJudge):
             else:
                 self._notes.append(f"{seen}, which was left in; --beam changing takes it out")
         return False
+
+    def _ask_about_an_even_shade(self, attenuation: np.ndarray, least: float) -> None:
+        """Still, light patches are air under a weaker beam, or a thin sheet around the sample."""
+        angles = self._scan.angles[self._seen][self._sound()]
+        found = air.candidates(attenuation, angles, self._patches.places(self._counted()))
+        shade = min((each.attenuation.mean() for each, _ in found if not each.changes), default=0)
+        if max(least, AIR) < shade < _WEAKEST_BEAM:
+            ask(
+                f"the clearest parts of {self._scan.source.path} are {-np.expm1(-shade):.1%} "
+                "darker than the flats in every projection, and nothing shows whether that is the "
+                "beam or the sample",
+                Answer({"beam": "steady"}, "if a sheet or a plate fills the view"),
+                Answer({"air": "X0:X1", "beam": "changing"}, "if these columns are air"),
+            )
 
     def _ask_about_the_beam(self, seen: str) -> None:
         ask(
