@@ -78,12 +78,12 @@ class BeamJudge(ReferenceJudge):
                 )
                 strengths = self._steady * np.exp(-course)
                 if self._checks and not scan.source.beam:
-                    self._check_level(strengths, at, 2 * least)
+                    self._check_level(strengths, 2 * least)
                 self._follow("the air beside the sample", strengths)
             return
 
-    def _check_level(self, strengths: np.ndarray, at: np.ndarray, matters: float) -> None:
-        """Asks if the pixels outside the sample's outline contradict the patches' level."""
+    def _in_clear_pixels(self, strengths: np.ndarray) -> float:
+        """The attenuation outside the sample's outline, under this beam."""
         known = Corrections(
             tuple(each for each in self._left_out if each.kind != "projection"),
             tuple(strengths.tolist()),
@@ -91,9 +91,14 @@ class BeamJudge(ReferenceJudge):
             dark_light=self._dark_light,
             dead=self._pixels.dead,
         )
-        left = 0.0
+        at = np.flatnonzero(self._seen)[self._sound()]
         with suppress(NearhitError):  # a frame that can't be prepared is named later
-            left = abs(attenuation_of_air(self._scan.with_corrections(known), at[self._chosen[at]]))
+            return attenuation_of_air(self._scan.with_corrections(known), at[self._chosen[at]])
+        return 0.0
+
+    def _check_level(self, strengths: np.ndarray, matters: float) -> None:
+        """Asks if the pixels outside the sample's outline contradict the patches' level."""
+        left = abs(self._in_clear_pixels(strengths))
         if left > _LEVELS_APART * matters:
             ask(
                 f"the beam of {self._scan.source.path} differs from the flats', and two measures "
@@ -257,7 +262,10 @@ class BeamJudge(ReferenceJudge):
         angles = self._scan.angles[self._seen][self._sound()]
         found = air.candidates(attenuation, angles, self._patches.places(self._counted()))
         shade = min((each.attenuation.mean() for each, _ in found if not each.changes), default=0)
-        if max(least, AIR) < shade < _WEAKEST_BEAM:
+        if not max(least, AIR) < shade < _WEAKEST_BEAM:
+            return
+        # Still patches may also hold a part of a round sample, with true air beside it.
+        if abs(self._in_clear_pixels(self._beam) - shade) < AIR / 2:
             ask(
                 f"the clearest parts of {self._scan.source.path} are {-np.expm1(-shade):.1%} "
                 "darker than the flats in every projection, and nothing shows whether that is the "

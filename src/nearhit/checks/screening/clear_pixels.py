@@ -23,7 +23,7 @@ _LEVELS = 100  # in that range
 
 
 def attenuation_of_air(scan: Scan, views: np.ndarray) -> float:
-    """What it still has in these views, under the scan's corrections. 0 if too little shows."""
+    """What it still has in these views, under the scan's corrections. 0 unless that is sure."""
     from scipy.ndimage import maximum_filter, uniform_filter  # slow to import, and seldom needed
 
     passed = _passed_by_blocks(scan, views[spread_over(len(views), _VIEWS)])
@@ -43,7 +43,9 @@ def attenuation_of_air(scan: Scan, views: np.ndarray) -> float:
                 break
             level = passed[air].mean()
         else:
-            return -float(np.log(level))
+            errors = np.sum(passed - level, axis=0, where=air)  # all views share the flats' noise
+            is_sure = abs(level - 1) > _SURE * np.linalg.norm(errors) / air.sum()
+            return -float(np.log(level)) if is_sure else 0.0
     return 0.0
 
 
