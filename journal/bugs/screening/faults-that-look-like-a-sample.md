@@ -24,3 +24,13 @@ Rows without light are likewise both dead rows and a wide foil that is opaque ed
 **Tests.** tests/scans/test_screening_limits.py, where all are expected to fail.
 
 **Cost.** None, since nothing was changed.
+
+## Asking about a steadily weaker beam
+
+- **Found by:** an independent review, which a model ran: what the frames can't settle can still be asked.
+- **Fix, in part:** A job asks if its clearest patches stand still at an attenuation of 0.01 to 0.1, and the pixels outside the sample's outline have that level too. `--beam steady` answers for a sheet, and `--air` with `--beam changing` for a weaker beam.
+- **Gain:** Under a beam of 96%, 143 of 240 scans passed, and now 69. Of the same scans under the flats' beam, 147 pass, as before. A sample on a thin, plain sheet is asked about, since it has the same frames.
+- **What failed:** The patches alone. Those at the rim of a round disc stand still at 3%, which stopped a sound scan in true air.
+- **Still open:** Samples that leave no still patch or too few clear pixels, and beams that are over a tenth weaker, which is the shade of an ordinary plate.
+  Undated flats are not asked about either: no option could answer, and dating them in the file does.
+- **Test:** `test_a_steadily_weaker_beam_is_asked_about` in `tests/scans/test_screening_beam_evidence.py`.

@@ -52,3 +52,17 @@ Spots that are dimmer than the open beam cost another 2.4 ns, since every pixel 
 - **Two flats or darks kept their spots** (an error of 1.2 to 1.5, as an independent tester, a model, found), and so did a pixel that was hit in two of three. Neither has a majority. Where the darkest frame and the median disagree, the ring around the pixel now decides.
   The plain minimum would have taken a dropout for the truth. A pixel that is hit in both of two frames still left 0.35, so their mean is also mended like a lone frame.
 - **The search is skipped** if no pixel of the sampled views could outshine its frame, which a maximum and a quantile tell.
+
+## Thin bands, few photons and faint spots
+
+An independent review, which a model ran, took up the limits above.
+
+- **Bands of under 8 rows were not searched,** though a ring needs only its two sides. Now they are. In a single row an edge crosses the ring in one pixel, so a spot must outshine the ring's brightest there.
+  In two rows the frames' error fell from 0.103 to 0.019, which is the noise. In four, spots had also cost eight sound views. None of 480 sound bands of 1 to 7 rows is altered, nor any of 48 with pores and foci.
+- **Few photons.** The search was off from a noise of 0.3 in one flat, but what makes false spots is the noise of the *mean* flat. With eight flats, spots are now filled down to six photons, though not at four.
+  Without any limit, 3 of 60 sound scans with a lone flat were altered, and none of 60 with eight flats.
+- **Faint spots in a lone flat stay,** and have an expected failure. A pixel must exceed its ring by 15% and twelve deviations, which is about 35% at 5,000 photons, and the smoothing that removes slopes takes a fifth off a spot of 3×3.
+  Six spots of 22% raise the frames' error from 0.021 to 0.030. Searching the means of 3×3 pixels for 5% also found 10 to 26 spots in each of four sound flats, so that was left out.
+- **The mass that was 7.5% low at 8 photons** is still untraced; that scan was not kept.
+
+Earlier releases stored no spots for such bands or doses, so their jobs' frames are prepared as before.

@@ -21,7 +21,7 @@ The last looked best, but failed on scans that it was not chosen on. Faint tails
 It stopped four sound scans of the tests, moved an archived sound job by 1.1%, and took a cup with rings from 1% off to 9% once its question was answered.
 Moving the level only by what exceeds 2% left most wrong scans just over that limit.
 
-**The decision.** The pixels only ask, from 3% apart, so no scan's frames change and none becomes wrong.
+**The decision.** The pixels only ask, from 3% and four of their standard errors apart, so no scan's frames change and none becomes wrong.
 
 | 480 samples, of which 180 were fresh | 0.6.0: asked, wrong | Now |
 |---|---|---|
@@ -33,4 +33,4 @@ So 20 wrong scans and 14 right ones are newly asked about. No right scan under a
 **What is left.** Among the 63 are bars that cover the frame in some views and absorb little in the mean, decays of 1% that are left in, and frames with too little air beyond their fringes.
 A very light plate is as still and as even in all pixels as in the patches, so this can't tell it from air.
 
-**Cost.** A scan whose air is followed has 24 more views read. **Test:** the last two in `tests/scans/test_screening_beam_evidence.py`, one with an expected failure.
+**Cost.** A scan whose air is followed has 24 more views read. **Test:** those of the air's level in `tests/scans/test_screening_beam_evidence.py`, one with an expected failure.
