@@ -23,14 +23,14 @@ Moving the level only by what exceeds 2% left most wrong scans just over that li
 
 **The decision.** The pixels only ask, from 3% and four of their standard errors apart, so no scan's frames change and none becomes wrong.
 
-| 480 samples, of which 180 were fresh | 0.6.0: asked, wrong | Now |
+| 480 samples, of which 180 were fresh at first | 0.6.0: asked, wrong | Now |
 |---|---|---|
-| A steady beam | 202, 2 | 203, 1 |
-| Five changing ones, 2,400 scans | 1,528, 82 | 1,561, 63 |
+| A steady beam | 202, 2 | 203, 2 |
+| Five changing ones, 2,400 scans | 1,528, 82 | 1,556, 66 |
 
-So 20 wrong scans and 14 right ones are newly asked about. No right scan under a steady beam is.
+So 16 wrong scans and 13 right ones are newly asked about, one of those under a steady beam. The figures include [the question about an even shade](../../bugs/screening/faults-that-look-like-a-sample.md).
 
-**What is left.** Among the 63 are bars that cover the frame in some views and absorb little in the mean, decays of 1% that are left in, and frames with too little air beyond their fringes.
+**What is left.** Among the 66 are bars that cover the frame in some views and absorb little in the mean, decays of 1% that are left in, and frames with too little air beyond their fringes.
 A very light plate is as still and as even in all pixels as in the patches, so this can't tell it from air.
 
 **Cost.** A scan whose air is followed has 24 more views read. **Test:** those of the air's level in `tests/scans/test_screening_beam_evidence.py`, one with an expected failure.
