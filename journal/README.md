@@ -29,11 +29,11 @@ the `release` that first held the entry and, if something has taken its place, `
 | Topic | Entries |
 | --- | --- |
 | [The solver](decisions/solver/README.md) | 17 |
-| [When a result may be reused](decisions/reuse/README.md) | 17 |
+| [When a result may be reused](decisions/reuse/README.md) | 19 |
 | [An iteration of `recon`](decisions/iteration/README.md) | 26 |
 | [State larger than memory](decisions/offloading/README.md) | 11 |
 | [The start and the end of a job](decisions/job/README.md) | 26 |
-| [Reading a scan](decisions/reading/README.md) | 7 |
+| [Reading a scan](decisions/reading/README.md) | 8 |
 | [Real instruments](decisions/instruments/README.md) | 11 |
 | [Checking the geometry](decisions/geometry/README.md) | 13 |
 | [The cache in users' solvers](decisions/own-solver/README.md) | 25 |
@@ -47,16 +47,16 @@ the `release` that first held the entry and, if something has taken its place, `
 
 | Topic | Entries |
 | --- | --- |
-| [Bugs of reuse in `recon`](bugs/reuse/README.md) | 28 |
-| [Bugs of the cache in users' solvers](bugs/own-solver/README.md) | 105 |
-| [Bugs of the cache across nodes](bugs/cache-sharing/README.md) | 27 |
+| [Bugs of reuse in `recon`](bugs/reuse/README.md) | 33 |
+| [Bugs of the cache in users' solvers](bugs/own-solver/README.md) | 106 |
+| [Bugs of the cache across nodes](bugs/cache-sharing/README.md) | 28 |
 | [Bugs of saves and offloaded state](bugs/saves/README.md) | 66 |
-| [Bugs of clusters and their teams](bugs/cluster/README.md) | 64 |
-| [Bugs of commands, batches and outputs](bugs/commands/README.md) | 95 |
+| [Bugs of clusters and their teams](bugs/cluster/README.md) | 65 |
+| [Bugs of commands, batches and outputs](bugs/commands/README.md) | 96 |
 | [Bugs of reading files](bugs/files/README.md) | 35 |
 | [Bugs of screening and correcting frames](bugs/screening/README.md) | 70 |
-| [Bugs of finding and checking the geometry](bugs/geometry/README.md) | 36 |
-| [Bugs of the solver and its memory](bugs/solver/README.md) | 41 |
+| [Bugs of finding and checking the geometry](bugs/geometry/README.md) | 37 |
+| [Bugs of the solver and its memory](bugs/solver/README.md) | 43 |
 | [Bugs of upgrades](bugs/upgrades/README.md) | 21 |
 | [Bugs of the tests](bugs/tests/README.md) | 14 |
 
@@ -67,6 +67,7 @@ the `release` that first held the entry and, if something has taken its place, `
 | [faint-features-that-no-detector-finds](bugs/reuse/faint-features-that-no-detector-finds.md) | Reuse changed faint features in plain and light parts by 20 to 90%, and a plain region by 2.7%, so the limit is now low for every scan |
 | [small-jobs-paid-for-the-cache](bugs/reuse/small-jobs-paid-for-the-cache.md) | Small or very noisy jobs took up to 1.14 times as long as with `--no-cache` |
 | [a-restart-stopped-a-supposed-fixed-step-solver](bugs/own-solver/a-restart-stopped-a-supposed-fixed-step-solver.md) | A hit made a FISTA that was declared "fixed-step" restart, and the short step met its stopping rule |
+| [a-sum-of-operators-burst](bugs/own-solver/a-sum-of-operators-burst.md) | A solver that adds up several `linear`s for one chunk ended 1.7% off, since each judged its lives by its own norm |
 | [sound-solvers-were-said-to-swing](bugs/own-solver/sound-solvers-were-said-to-swing.md) | A second FISTA, a large first guess or a heavy ball ended in the error for swinging, although on course |
 | [a-pin-at-the-scans-end-cost-views](bugs/screening/a-pin-at-the-scans-end-cost-views.md) | Screening left out sound views in which a dense pin was at the frame's side, and filled a level foil as a gap |
 | [a-small-obstruction-was-solved-as-sample](bugs/screening/a-small-obstruction-was-solved-as-sample.md) | Something that covered a few percent of the frame for some views was solved as sample |

@@ -21,6 +21,7 @@ IN_THE_README = {
     """,
     "Faults of the beam, flats or darks": """
         scans/test_leaning_plates scans/test_screening_beam_evidence scans/test_screening_limits
+        scans/test_stray_spots
     """,
     "Brief faults": "scans/test_screening_outages scans/test_screening_passers",
     "Phase fringes": """
@@ -32,6 +33,7 @@ IN_THE_README = {
     "Alignment": "lamino/test_alignment",
     "A job of 0.3.0 or earlier": "recon/upgrade/test_released_0_2_0",
     "Your own FISTA": "cache/test_amplified_errors",
+    "Operators on separate clients": "cache/test_hidden_modes",
     "A falsely declared solver": "cache/test_families",
     "A restored registry": "recon/recovery/test_restored_under_a_job",
 }

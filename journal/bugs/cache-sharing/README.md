@@ -4,6 +4,7 @@
 | --- | --- | --- | --- |
 | [a-closed-arena-kept-a-late-page](a-closed-arena-kept-a-late-page.md) | A closed client's arena could keep a huge page that was brought in just after it had been freed | 0.3.0 | fixed |
 | [a-closed-clients-keys-can-be-lost](a-closed-clients-keys-can-be-lost.md) | A closed client's node keeps its small results whole, and offers its keys again when a shard regains memory | 0.5.0 | fixed |
+| [a-locations-inputs-evicted-each-other](a-locations-inputs-evicted-each-other.md) | With three inputs at each location and room for 69% of the results, only 10% of the calls hit | 0.7.0 | fixed |
 | [a-near-result-hid-an-identical-one](a-near-result-hid-an-identical-one.md) | Where only identical inputs hit, a client's own near entry kept it from finding another node's identical one | 0.5.0 | fixed |
 | [a-paused-client-swelled-its-node](a-paused-client-swelled-its-node.md) | A cache process of 64 MB grew by 459 MB while a client that mirrored 48 locations was paused | 0.7.0 | fixed |
 | [a-search-among-like-inputs-took-half-a-second](a-search-among-like-inputs-took-half-a-second.md) | A batch of lookups among 10,000 inputs with a common part took up to 460 ms | 0.7.0 | fixed |

@@ -17,6 +17,7 @@
 | [a-node-that-doubled-iterations-was-kept](a-node-that-doubled-iterations-was-kept.md) | A node that doubled every iteration stayed in the team, though it is promised to go within a few | 0.5.0 | fixed |
 | [a-node-that-may-not-write-failed-the-job](a-node-that-may-not-write-failed-the-job.md) | A node that saw the output but could not write there failed the job after its last iteration | 0.3.0 | fixed |
 | [a-node-without-rows-failed-the-end](a-node-without-rows-failed-the-end.md) | With the registry down, an `--out-on-nodes` job failed at its end if a node had no part | 0.5.0 | fixed |
+| [a-node-without-views-lost-a-race](a-node-without-views-lost-a-race.md) | A node without views could have all its spectra before it looked for them, which failed the job | 0.7.0 | fixed |
 | [a-numpy-integer-crashed-nodes-without-shared-files](a-numpy-integer-crashed-nodes-without-shared-files.md) | Messages take NumPy's scalars | 0.5.0 | fixed |
 | [a-paused-rank-never-ended](a-paused-rank-never-ended.md) | A rank that was paused while its job finished waited for ever, and so held its allocation | 0.4.0 | fixed |
 | [a-renewed-certificate-ended-every-node](a-renewed-certificate-ended-every-node.md) | Once a renewed client certificate's predecessor had expired, any new connection to etcd ended the node | 0.3.0 | fixed |

@@ -31,6 +31,7 @@
 | [a-power-loss-forgot-a-finished-job](a-power-loss-forgot-a-finished-job.md) | After a power loss, a job that had finished without its command could not be collected | 0.3.0 | fixed |
 | [a-private-cluster-forgot-its-jobs-settings](a-private-cluster-forgot-its-jobs-settings.md) | A resume starts a node for each copy, and a collect keeps --memory | 0.5.0 | fixed |
 | [a-program-did-not-end-after-its-job](a-program-did-not-end-after-its-job.md) | A program that called `reconstruct` once did not end after its volume was written | 0.3.0 | fixed |
+| [a-queued-warm-start-waited-for-its-command](a-queued-warm-start-waited-for-its-command.md) | A job with --initial never began once its command had ended, though its nodes saw the volume | 0.7.0 | fixed |
 | [a-refused-collect-changed-its-job](a-refused-collect-changed-its-job.md) | A command checks its outputs before it stores anything, and an interrupted collect is undone | 0.5.0 | fixed |
 | [a-refused-limit-blocked-collect](a-refused-limit-blocked-collect.md) | `jobs collect` takes over an earlier `--memory` only if the job fits in it | 0.5.0 | fixed |
 | [a-refused-run-replaced-its-parameter-file](a-refused-run-replaced-its-parameter-file.md) | The file of --write-config is written only once the job is accepted | 0.5.0 | fixed |

@@ -35,6 +35,7 @@
 | [the-examination-overran-the-least-memory](the-examination-overran-the-least-memory.md) | The examination of a small scan took up to 23 MiB more than the least `--memory` | 0.3.0 | fixed |
 | [the-named-tilt-was-a-degree-off](the-named-tilt-was-a-degree-off.md) | A stop names only a tilt that two half volumes of a full turn confirm, or the given one in another convention | 0.5.0 | fixed |
 | [the-views-agreement-was-too-blunt](the-views-agreement-was-too-blunt.md) | Wrong tilts and axes passed, and sound plain shapes stopped, where a small solve can tell | 0.3.0 | fixed |
+| [the-whole-depth-could-be-air](the-whole-depth-could-be-air.md) | Under --slices all, a band of air or a frame that misses its plate was solved; the search beyond the frame now runs without a slab too | 0.7.0 | fixed |
 | [the-whole-depth-was-solved-unasked](the-whole-depth-was-solved-unasked.md) | By default a tilted sample in full view was solved in the whole depth, and read up to 40% low | 0.3.0 | fixed |
 | [wide-plates-got-false-layers](wide-plates-got-false-layers.md) | A uniform wide plate with its true slices got false layers at slight tilts, or off centre | 0.3.0 | fixed |
 | [wrong-geometries-pass-the-checks](wrong-geometries-pass-the-checks.md) | The checks pass some wrong geometries, and stop some sound plain shapes | 0.3.0 | open |

@@ -42,6 +42,7 @@
 | [a-restart-stopped-a-supposed-fixed-step-solver](a-restart-stopped-a-supposed-fixed-step-solver.md) | A hit made a FISTA that was declared "fixed-step" restart, and the short step met its stopping rule | 0.6.0 | open |
 | [a-resumed-solve-forgot-its-hits](a-resumed-solve-forgot-its-hits.md) | A solve that hits had spoilt was resumed from its save, and ended 1.6% off without an error | 0.7.0 | fixed |
 | [a-split-operator-ignored-torch-modes](a-split-operator-ignored-torch-modes.md) | A split operator drops its results when autocast or another mode changes | 0.5.0 | fixed |
+| [a-sum-of-operators-burst](a-sum-of-operators-burst.md) | A solver that adds up several `linear`s for one chunk ended 1.7% off, since each judged its lives by its own norm | 0.7.0 | open |
 | [a-threshold-amplified-early-hits](a-threshold-amplified-early-hits.md) | A FISTA now gets inexact results only in its last 50 iterations, since a prior can amplify earlier ones; this replaces three detectors | 0.5.0 | fixed |
 | [a-trace-recorded-a-hit](a-trace-recorded-a-hit.md) | `torch.jit.trace` took a hit of a wrapped function for a constant | 0.7.0 | fixed |
 | [a-true-fista-coasts-into-the-closing-error](a-true-fista-coasts-into-the-closing-error.md) | A bounded FISTA on undersampled data is taken for one whose step has vanished | 0.5.0 | fixed |

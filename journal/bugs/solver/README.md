@@ -9,6 +9,7 @@
 | [a-faint-wide-sample-passed-for-air](a-faint-wide-sample-passed-for-air.md) | Air that darkens gradually, one side first, in a frame that shows little else may be a wide sample that swings in, so the run asks | 0.4.0 | fixed |
 | [a-full-turn-cut-off-a-faint-far-part](a-full-turn-cut-off-a-faint-far-part.md) | A full turn with its axis well off the middle lost a far part that was too faint to show at the nearer edge; it is now always an offset scan | 0.7.0 | fixed |
 | [a-generous-limit-doubled-the-time](a-generous-limit-doubled-the-time.md) | Any --memory, however large, sent the planes through sockets and doubled the time of an exact solve on one machine | 0.6.0 | fixed |
+| [a-lengthened-region-kept-its-short-coarse-solve](a-lengthened-region-kept-its-short-coarse-solve.md) | An approximate region that was begun with few iterations and lengthened stayed 24% off | 0.7.0 | fixed |
 | [a-lone-sweep-started-from-its-result](a-lone-sweep-started-from-its-result.md) | A sweep replaces its initial volume last | 0.5.0 | fixed |
 | [a-region-differed-from-the-whole-volume](a-region-differed-from-the-whole-volume.md) | A region is cut from the whole solve, unless an approximation is asked for | 0.5.0 | fixed |
 | [a-very-wide-untilted-sample-read-too-dense](a-very-wide-untilted-sample-read-too-dense.md) | An untilted sample of over three detector widths read up to three times too dense, and no run called its density an estimate | 0.6.0 | open |
@@ -41,5 +42,6 @@
 | [the-projector-aliased-at-steep-tilts](the-projector-aliased-at-steep-tilts.md) | At steep tilts the projector read frequencies beyond the grid's band | 0.4.0 | fixed |
 | [the-rim-was-judged-by-the-wrong-noise-and-peak](the-rim-was-judged-by-the-wrong-noise-and-peak.md) | Air passed for a wide sample behind a scintillator, and a light plate passed for air beside dense grains | 0.3.0 | fixed |
 | [the-rough-solve-differed-between-jobs](the-rough-solve-differed-between-jobs.md) | The rough solve that refills the data term followed the cache and a sweep's first weight, so it is now exact, at weight 1, with a measured step | 0.5.0 | fixed |
+| [the-search-for-a-weight-had-no-budget](the-search-for-a-weight-had-no-budget.md) | nearhit.solve with an automatic weight took three times its memory on a tall, narrow scan | 0.7.0 | fixed |
 | [tiny-frames-lost-their-tv](tiny-frames-lost-their-tv.md) | Frames of 1e-22 and less were solved without TV, or not at all, and are now refused | 0.5.0 | fixed |
 | [widening-overran-memory](widening-overran-memory.md) | A job that widened its state took 20% more than `--memory` | 0.3.0 | fixed |

@@ -24,7 +24,7 @@
 | [slow-machines](slow-machines.md) | Drop a lasting straggler, and don't move its rows | 0.1.0 | Replaced: For nodes whose work is slow, by [shares-by-speed](shares-by-speed.md); its lateness, by the last section |
 | [small-state](small-state.md) | A cached solve keeps 7 bytes a voxel | 0.2.0 | Replaced: Its guard, by [one-rule](../reuse/one-rule.md) |
 | [squared-counts](squared-counts.md) | A narrow volume holds square roots, and held inputs lie on a grid; that halves the narrow state's error, so regular chips stay narrow | 0.4.0 | stands |
-| [stepped-codes](stepped-codes.md) | Planes cross links as multiples of a scheduled step, less a guess from their trend, in Rice's code, which halves their bytes | 0.6.0 | Replaced: Its coder, checksum and first steps, by [a-cheaper-codec](a-cheaper-codec.md) |
+| [stepped-codes](stepped-codes.md) | Planes cross links as multiples of a scheduled step, less a guess from their trend, in Rice's code, which halves their bytes | 0.6.0 | Replaced: Its coder, checksum and first steps, by [a-cheaper-codec](a-cheaper-codec.md), and its probe of the links, by [one-form-for-each-epoch](../reuse/one-form-for-each-epoch.md) |
 | [the-convolution](the-convolution.md) | Rows first, a block's tiles together, and a work array of 16 bits for changes; what limits a convolution on Zen 3 | 0.6.0 | stands |
 | [the-limit-on-32-cores](the-limit-on-32-cores.md) | Idle threads share the last planes and verify the total; fusing the gradient step with TV gained nothing | 0.4.0 | stands |
 | [where-the-time-goes](where-the-time-goes.md) | The full job's time on 64 machines, phase by phase, beside the least that they could need | 0.6.0 | stands |

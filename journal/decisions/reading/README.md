@@ -2,6 +2,7 @@
 
 | Entry | Summary | Release | Status |
 | --- | --- | --- | --- |
+| [a-second-measure-of-the-air](a-second-measure-of-the-air.md) | The pixels outside the sample's outline check the level of a followed beam and may raise a question, but never set it | 0.7.0 | stands |
 | [asking-about-the-beam](asking-about-the-beam.md) | The beam is corrected only from a monitor, flats or plain or named air; otherwise a job asks, and fits it only when told that it changed | 0.6.0 | stands |
 | [bad-pixels-and-stripes](bad-pixels-and-stripes.md) | Clean frames without harming the sample | 0.1.0 | stands |
 | [fitting-the-beam](fitting-the-beam.md) | Behind a wide tilted sample the nodes fit each view's offset together with a coarse volume, in place of rules that told beams from plates | 0.4.0 | stands |

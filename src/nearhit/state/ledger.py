@@ -300,7 +300,7 @@ class Ledger:
                     f"the save of iteration {saved.iteration} was overtaken by that of "
                     f"iteration {record.saved.iteration}"
                 )
-            if saved.manifest.pack == record.given_up:
+            if record.given_up and saved.manifest.pack == record.given_up:
                 raise SaveDelayed(f"the save of iteration {saved.iteration} was given up")
             if version not in (None, record.version):
                 raise RecordChanged("the job's record changed while its save was being committed")
