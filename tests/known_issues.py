@@ -46,7 +46,8 @@ IN_THE_LIMITS = {
     """,
     "Stops, delays and lost hits": """
         cache/test_bright_parts cache/test_deadline cache/test_flushed_results
-        cache/test_large_arguments cache/test_on_course cache/test_separate_solves
+        cache/test_large_arguments cache/test_limits_of_lookups cache/test_on_course
+        cache/test_separate_solves
         cache/test_stepping_aside cache/test_tiny_calls
         lamino/test_shades recon/command/test_stalled_thread
         recon/recovery/test_stop_signal recon/room/test_planned_buffers recon/room/test_stragglers
