@@ -126,6 +126,14 @@ def test_a_resumed_solve_gets_remote_hits_once_it_has_answered_a_roll_call(hits)
     )
 
 
+def test_a_killed_launchs_claims_cost_its_relaunch_only_some_hits(hits, monkeypatch, caplog):
+    steps = count(1)
+    with monkeypatch.context() as killed, pytest.raises(ZeroDivisionError):
+        killed.setattr(handover.Handover, "close", lambda *_: None)
+        hits(0.2, tick=lambda: 1 / (20 - next(steps)))
+    assert hits(0.2)[1] > 0.03 * CHUNKS * ITERATIONS and not caplog.messages
+
+
 def test_solves_in_turn_under_one_job_keep_their_hits(hits, caplog):
     (_, first), (_, second) = hits(0.2), hits(0.2)
     assert second > 0.9 * first > 0 and not caplog.messages

@@ -9,7 +9,6 @@ import pytest
 
 import nearhit
 from nearhit.cache.values import axis_order
-from tests.cache.split_nodes import NX, NY, PLANES, on_nodes
 
 CHUNKS, STEPS = 3, 28
 DECLARED = {"step": 1, "momentum": False, "detail": 10}
@@ -104,42 +103,24 @@ def through(cache, way, function):
 @pytest.mark.parametrize("way", ["linear", "wrap", "split", "unplanned split"])
 @pytest.mark.parametrize("seeds", [range(20), range(20, 40)], ids=["first", "second"])
 def test_the_cache_changes_no_layout_type_or_earlier_result(way, seeds):
+    """A split operator gathers its chunks in C order, and returns them so."""
     for seed in seeds:
         bare, function, wanted, found = Drawn(seed, way), Drawn(seed, way), [], []
         with connect() as cache:
             many = through(cache, way, function)
             for step in range(STEPS):
-                wanted += [np.array(bare(x, p)) for p, x in enumerate(bare.chunks(step))]
+                chunks = map(np.copy, bare.chunks(step), "C" * CHUNKS) if "split" in way else None
+                wanted += [np.array(bare(x, p)) for p, x in enumerate(chunks or bare.chunks(step))]
                 found += [(y, y.copy()) for y in many(function.chunks(step))]
                 cache.next_iteration()
             assert cache.stats()["hits_local"] > 0.2 * CHUNKS * STEPS, seed
-        if "split" in way:  # whose chunks are gathered without gaps, and returned in one array
-            assert {each[:3] for each in function.seen} == {each[:3] for each in bare.seen}, seed
-        else:
-            assert function.seen == bare.seen, seed
-        order = next(iter(bare.seen))[2] if "split" in way else axis_order(wanted[0])
+        assert function.seen == bare.seen, seed
+        order = () if "split" in way else axis_order(wanted[0])
         most = TOLERANCE * np.linalg.norm(bare.start) / 25  # by the function's norm
         for (y, at_first), exact in zip(found, wanted, strict=True):
             assert (y.dtype, y.shape, axis_order(y)) == (exact.dtype, exact.shape, order), seed
             assert np.linalg.norm(y - exact) < most, seed
             assert np.array_equal(y, at_first), seed
-
-
-def test_all_nodes_lay_a_plane_out_as_the_one_with_most_rows_does():
-    """One node has no rows and one a single row, which shows no order."""
-    x = np.random.default_rng(0).random((PLANES, NY, NX), np.float32)
-
-    def as_it_lies(plane, _):
-        return plane.ravel("K").reshape(plane.shape)
-
-    def node(group, rows):
-        with connect() as cache:
-            split = cache.split_operator("f", group).wrap(as_it_lies)
-            return [split(x[:, rows]), split(x[:, rows].swapaxes(1, 2).copy().swapaxes(1, 2))]
-
-    plain, turned = (np.concatenate(each, 1) for each in zip(*on_nodes(node), strict=True))
-    np.testing.assert_array_equal(plain, x)
-    np.testing.assert_array_equal(turned, [as_it_lies(np.asfortranarray(p), 0) for p in x])
 
 
 def test_an_input_whose_values_share_memory_gets_exact_results():

@@ -101,6 +101,16 @@ def test_a_heavy_ball_that_settles_ends_without_an_error(seed):
     assert outcome.on_course, outcome
 
 
+def test_the_turning_point_of_a_swing_is_no_restart():
+    start, heading = np.random.default_rng(0).normal(size=(2, 512))
+    with connect() as cache:
+        operator = cache.linear(lambda x: x / 100, **FISTA)
+        for i in range(ITERATIONS):
+            swung = 6 / np.pi * np.sin(np.pi * (i - 30.45) / 6) if i > 30 else i - 30.45
+            operator(start + 1e-3 * swung * heading)
+        assert cache.stats()["hits_local"]
+
+
 @pytest.mark.parametrize(("period", "said"), [(40, "kept swinging"), (3, "began to ring")])
 @pytest.mark.parametrize("goes_on", [False, True])
 def test_a_solver_that_swings_or_rings_after_hits_ends_in_an_error(period, said, goes_on):

@@ -60,3 +60,15 @@ def test_a_resumed_solve_is_judged_as_a_whole(cluster, dies_in, tolerance, is_sp
 def test_a_solve_that_settles_or_had_no_hits_resumes_without_an_error(cluster, swing, tolerance):
     launch(cluster, 1, solver(swing, tolerance, False, 65))
     assert launch(cluster, 1, solver(swing, 0.1, False)) == [60]
+
+
+def test_a_solve_in_another_thread_inherits_no_doubt(cluster):
+    launch(cluster, 1, solver(0.6, 0.1, False))
+    launch(cluster, 1, solver(0, 0.1, False, 65), job="sound")
+
+    def beside_it(state):
+        state.array("x", 4, "f4")
+        state.resume()
+        return launch(cluster, 1, solver(0, 0.1, False), job="sound")
+
+    assert launch(cluster, 1, beside_it) == [[60]]

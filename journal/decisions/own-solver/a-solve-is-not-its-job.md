@@ -18,7 +18,9 @@ release: 0.7.0
 | Claim each location once, at the start | A lost node or a killed solve would end remote hits for good |
 | **Claim every 16 calls** | Chosen |
 
-Claims are made whether or not chunks move, and come in the same request as the notes. A note needs exactly one claim, and after any double claim a client takes no more notes. In a solve from 0, the first hit comes ten calls after the first look.
+Claims are made whether or not chunks move, and come in the same request as the notes. A note needs exactly one claim, and after any double claim a client takes none until the next roll call has looked clean for 8 calls.
+At first one double claim was final, but a killed launch's claims then cost its relaunch all remote hits, with a false warning. It leaves two roll calls' claims, so now three in a row are final. Ages can't tell the dead from the slow, which may be caught up with.
+ In a solve from 0, the first hit comes ten calls after the first look.
 Our first version counted the 16 calls from each solve's own start. An independent review, which a model ran, showed that a resumed solve then evaded it. They now count from 0, and a resumed solve takes no notes before its first roll call.
 What is left needs faults: the own solve's claims are lost while the other's arrive, wherever this client looks; or a finished solve's note was never removed, and is of the very call.
 

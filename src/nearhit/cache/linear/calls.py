@@ -81,8 +81,6 @@ class Calls:
         self._first = self._now = (self._context.iterations or range(0)).start
         self._handover = Handover(entries, self._places.release, self._first)
         self._may_hit = lives.tolerance >= RESOLUTION
-        self.arrangement: tuple[int, ...] = ()
-        """The order of axes in which the function gets its inputs, if `compute` changes that."""
         self._warns = not (group and group.rank)
         self._driver = threading.get_ident()  # the last that declared it, or called and marked
         self._callers: set[int] = set()  # the threads that have called since `_now` began
@@ -234,8 +232,7 @@ class Calls:
             may_hit = may_hit and self._can_imitate(call)
             call.is_followed = may_hit and places.follows(place, now, has_moved)
             if call.is_followed:
-                more = bytes(self.arrangement), *modes_identity()
-                if (scope := self._entries.scope(x, name, False, *more)) != place.scope:
+                if (scope := self._entries.scope(x, name, False, *modes_identity())) != place.scope:
                     place.course.norm = None
                 if place.path and (
                     scope != place.scope or not (has_moved or place.followed == now - 1)

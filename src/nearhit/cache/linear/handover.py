@@ -101,7 +101,7 @@ class Handover:
 
     def is_active(self, now: int) -> bool:
         is_moving = self._resume <= now <= self._moved_at + _REMEMBERED
-        may_trust = self._roll_call.has_taken_part(now + 1) and not self._roll_call.is_contested
+        may_trust = self._roll_call.has_taken_part(now + 1) and not self._roll_call.has_rival
         return is_moving and may_trust
 
     def end_call(self, places: Iterable[Place], now: int) -> float:
@@ -128,9 +128,9 @@ class Handover:
             assert remote
             entries: list[Entry] = []
             found = remote.notes.latest(scopes + self._roll_call.scopes(names, now))
-            vouched = [self._roll_call.vouches(claims or []) for claims in found[len(scopes) :]]
+            self._roll_call.take_in(claims := [each or [] for each in found[len(scopes) :]], now)
             for i, notes in enumerate(found[: len(scopes)]):
-                is_ours = notes and vouched[i] and not self._roll_call.is_contested
+                is_ours = notes and len(claims[i]) == 1 and not self._roll_call.is_in_doubt(now)
                 if is_ours and (note := self._checked(notes[0], scopes[i], now)):
                     arrivals[i] = notes[0].id, note
                     entries += filter(None, (note.result, note.before))
@@ -157,7 +157,8 @@ class Handover:
                 place.result, place.before = note.result, note.before
                 place.seconds = note.seconds
                 place.jump = np.frombuffer(note.jump, np.float32) if note.jump else None
-        self._in_vain = set() if any(arrivals) else self._in_vain | {now}
+        is_answered = any(arrivals) or self._roll_call.is_in_doubt(now)
+        self._in_vain = set() if is_answered else self._in_vain | {now}
         if len(self._in_vain) >= _PATIENCE and self._entries.context.cost_rule:
             self._in_vain, self._resume = set(), (now // _REST + 1) * _REST
         return spent

@@ -2,7 +2,8 @@
 
 Two solves of like data can't be told apart by their notes. But in one solve, one client has each
 location in each call. So at intervals every client *claims* its locations, under the number of
-that call. A note counts only where exactly one claim is found, and none does once two have been.
+that call. A note counts only where exactly one claim is found, and none does soon after two were.
+A killed launch leaves the claims of its last roll calls, so only more in a row show a rival.
 """
 
 import logging
@@ -19,6 +20,7 @@ log = logging.getLogger("nearhit.cache")
 
 _INTERVAL = 16  # calls
 _TRAVEL = 2  # calls after which claims are looked for
+_PROBATION = 8  # calls for which a roll call must look clean, after one that was not
 _KEPT = 2  # roll calls. A solve that is further behind has no use for this one's notes
 
 
@@ -34,8 +36,10 @@ class RollCall:
         self._store, self._name, self._first = entries.context.store, entries.declared.name, first
         self._identity = digest(entries.context.identity, self._name, "claims")
         self._removals: deque[list[Change]] = deque()  # for each roll call
-        self.is_contested = False
-        """Whether another solve has shown itself under the same names."""
+        self._contested: set[int] = set()  # the roll calls that have shown a double claim
+        self._trusted_from = first
+        self.has_rival = False
+        """Whether another solve is running under the same names."""
 
     def is_due(self, now: int) -> bool:
         return self._store.in_cluster and now % _INTERVAL == 0
@@ -59,16 +63,24 @@ class RollCall:
         """Whether this solve had begun at that roll call. If not, any claim is another's."""
         return _last_before(now) >= self._first
 
-    def vouches(self, claims: list[Entry]) -> bool:
-        """Whether a location with these claims belongs to one solve."""
-        if len(claims) > 1 and not self.is_contested:
-            self.is_contested = True
+    def take_in(self, claims: list[list[Entry]], now: int) -> None:
+        """The claims that call `now` has found, for each of some locations."""
+        if self.has_rival or all(len(each) < 2 for each in claims):
+            return
+        last = _last_before(now)
+        self._trusted_from = last + _INTERVAL + _TRAVEL + _PROBATION
+        self._contested.add(last)
+        if all(last - _INTERVAL * back in self._contested for back in range(_KEPT + 1)):
+            self.has_rival = True
             log.warning(
                 "the operator %s is in use by several solves under one `job`, so chunks that move "
                 "lose their hits. Give each solve a name of its own",
                 self._name,
             )
-        return len(claims) == 1 and not self.is_contested
+
+    def is_in_doubt(self, now: int) -> bool:
+        """Whether another solve may be leaving notes, although a location has only one claim."""
+        return self.has_rival or now < self._trusted_from
 
     def withdrawn(self) -> list[Change]:
         """Forget all claims, and return what removes them."""

@@ -9,11 +9,11 @@ import numpy as np
 from nearhit.cache.linear.calls import Calls
 from nearhit.cache.local.clock import unhindered
 from nearhit.cache.policy.counts import Counts
-from nearhit.cache.split.group import ExchangingGroup, gathered
+from nearhit.cache.split.group import ExchangingGroup
 from nearhit.cache.split.operator import SplitOperator
 from nearhit.cache.turns.lives import Lives
 from nearhit.cache.untraced import untraced
-from nearhit.cache.values import as_array, axis_order
+from nearhit.cache.values import as_array
 from nearhit.errors import NearhitError
 
 _DTYPES = (np.dtype(np.float32), np.dtype(np.complex64))
@@ -39,7 +39,6 @@ class SplitFunction:
         self._split: SplitOperator | Calls | None = None
         self._thread = threading.get_ident()  # that has declared it, or called it last
         self._marks = 0  # of iterations, by the caller
-        self._order: tuple[int, ...] = ()  # of a location's axes in memory; empty for C order
 
     def wrap(
         self, function: Callable[[np.ndarray, int], Any]
@@ -47,8 +46,8 @@ class SplitFunction:
         """Turn the linear `function(whole, location)` into a collective one of this node's rows.
 
         That takes `x[locations, rows, ...]`, in which the nodes hold consecutive rows in the order
-        of their ranks, and returns the same rows of every result in a new array. The axes of
-        `whole`, and of each result, lie in memory in the order of those of `x[location]`.
+        of their ranks, and returns the same rows of every result in a new array. That and
+        `whole` are in C order.
         """
         if self._function not in (None, function):
             raise NearhitError(f"the operator {self._name!r} already wraps another function")
@@ -74,7 +73,7 @@ class SplitFunction:
 
     @untraced
     def _call(self, given: np.ndarray) -> np.ndarray:
-        x = np.ascontiguousarray(given := as_array(given, "the input"))
+        x = np.ascontiguousarray(as_array(given, "the input"))
         self._thread = threading.get_ident()
         if self._split is None:
             self._split = self._set_up(x)
@@ -87,7 +86,6 @@ class SplitFunction:
                 f"the operator {self._name!r} was first called with {self._dtype} {self._shape}, "
                 f"and now with {x.dtype} {x.shape}; give each layout an operator of its own"
             )
-        self._split.arrangement = self._order = self._agreed_order(given[0])
         out, exchange = self._out, self._group.exchange
         values = x.reshape(-1).view(np.float32).reshape(out.shape)
         if isinstance(self._split, Calls):
@@ -100,17 +98,7 @@ class SplitFunction:
                 inputs=values,
             )
             results = out.copy()
-        results = results.reshape(-1).view(x.dtype).reshape(x.shape)
-        return _in_order(results, (0, *[1 + axis for axis in self._order]) if self._order else ())
-
-    def _agreed_order(self, piece: np.ndarray) -> tuple[int, ...]:
-        """Collective. The order of a location's axes on the first node that has the most rows."""
-        if piece.ndim < 2:
-            return ()
-        own = axis_order(piece) or range(piece.ndim)
-        table = gathered(self._group, [len(piece), *own]).astype(int)
-        order = table[table[:, 0].argmax(), 1:].tolist()
-        return () if order == sorted(order) else tuple(order)
+        return results.reshape(-1).view(x.dtype).reshape(x.shape)
 
     def _exchanged(
         self, locations: list[int], inputs: Iterable[np.ndarray]
@@ -126,7 +114,7 @@ class SplitFunction:
     def _compute(self, location: int, values: np.ndarray, out: np.ndarray) -> None:
         assert self._function
         whole = values.view(self._dtype).reshape(-1, *self._shape[2:])
-        result = as_array(self._function(_in_order(whole, self._order), location), "the result")
+        result = as_array(self._function(whole, location), "the result")
         if result.shape != whole.shape or not np.can_cast(result.dtype, whole.dtype, "same_kind"):
             raise NearhitError(
                 f"the operator {self._name!r} turned {whole.dtype} {whole.shape} into "
@@ -157,10 +145,3 @@ class SplitFunction:
             )
         counts: list[int] = rows.tolist()
         return counts
-
-
-def _in_order(array: np.ndarray, order: tuple[int, ...]) -> np.ndarray:
-    """With its axes in this order in memory, from the slowest on."""
-    if not order:
-        return array
-    return np.ascontiguousarray(array.transpose(order)).transpose(np.argsort(order))

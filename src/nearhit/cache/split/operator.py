@@ -55,8 +55,6 @@ class SplitOperator:
         watch: object = None,
     ) -> None:
         self.counts = Counts()
-        self.arrangement: tuple[int, ...] = ()
-        """The order of axes in which the function gets its inputs, if `compute` changes that."""
         self._locations, self._first_row, self._shape = locations, rows[0], shape
         self._detail = least_of_all(group, declared.detail, declared.name)
         blend = declared.solver == PLAIN_FISTA if blend is None else blend
@@ -201,7 +199,7 @@ class SplitOperator:
 
     def _agree_on(self, solve: Stream, keys: np.ndarray, out: np.ndarray) -> tuple[bytes, bool]:
         """Collective. A name for the whole call, and whether all could keep an inexact answer."""
-        last, solve.modes = solve.modes, (self.arrangement, *torch_modes())
+        last, solve.modes = solve.modes, torch_modes()
         own = xxhash.xxh3_128_digest(keys.tobytes() + repr(solve.modes).encode(), self._group.rank)
         votes = [last not in (None, solve.modes), not solve.has_room_for(out)]
         total = self._group.allreduce(np.array([*votes, *np.frombuffer(own, np.uint32)], float))

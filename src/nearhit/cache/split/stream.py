@@ -79,7 +79,7 @@ class Stream:
     def __init__(self, store: EntryStore, places: list[Place]) -> None:
         self.places, self._store = places, store
         self.calls = 0
-        self.modes: tuple[object, ...] | None = None  # the layout and PyTorch's, of its results
+        self.modes: tuple[object, ...] | None = None  # PyTorch's, under which results were made
         self.answers: dict[bytes, np.ndarray | None] = {}
         """For each call of this iteration a copy of its answer, or None if that was exact."""
         self._charged = 0

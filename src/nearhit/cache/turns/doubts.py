@@ -1,14 +1,18 @@
 """Carries a verdict that is still open into a solve's save, and out of it on resuming.
 
 Hits under momentum are judged only on closing, so a save before that may hold a spoilt state. A
-solver's state and its cache are opened apart, and meet here, in their process.
+solver's state and its cache are opened apart, and meet here, by their thread.
 """
 
+import threading
 import weakref
 from collections.abc import Iterable
-from typing import Protocol
+from dataclasses import dataclass
+from typing import Protocol, TypeVar
 
 import msgspec
+
+_Item = TypeVar("_Item")
 
 
 class Doubt(msgspec.Struct, frozen=True):
@@ -28,12 +32,18 @@ class Doubted(Protocol):
     def doubt(self) -> Doubt | None: ...
 
 
-_solves = weakref.WeakValueDictionary[int, Doubted]()
-_states: dict[int, Doubt | None] = {}  # by each open one's id, what no running solve answers for
+@dataclass
+class _State:
+    thread: int
+    doubt: Doubt | None  # that no running solve answers for
+
+
+_solves = weakref.WeakValueDictionary[tuple[int, int], Doubted]()  # by its thread, and its id
+_states: dict[int, _State] = {}  # the open ones, by their ids
 
 
 def watch(solve: Doubted) -> None:
-    _solves[id(solve)] = solve
+    _solves[threading.get_ident(), id(solve)] = solve
 
 
 def worst(doubts: Iterable[Doubt | None]) -> Doubt | None:
@@ -49,20 +59,22 @@ def worst(doubts: Iterable[Doubt | None]) -> Doubt | None:
 
 def abandon(solve: Doubted) -> None:
     """The solve will never be judged. Its doubt stays with the states that are open."""
-    _solves.pop(id(solve), None)
-    if doubt := solve.doubt():
-        _states.update(dict.fromkeys(list(_states), doubt))
+    for thread, _ in _watched():
+        _solves.pop((thread, id(solve)), None)
+    for state in _nearby_states():
+        state.doubt = solve.doubt() or state.doubt
 
 
 def to_save(state: object) -> Doubt | None:
     """What a save of this state must keep."""
-    solves = filter(None, [reference() for reference in _solves.valuerefs()])
-    return worst(solve.doubt() for solve in solves) or _states.get(id(state))
+    solves = _nearby(_watched())
+    own = _states.get(id(state))
+    return worst(solve.doubt() for solve in solves) or (own.doubt if own else None)
 
 
 def open_state(state: object, doubt: Doubt | None) -> None:
     """With what the save held that it has been loaded from."""
-    _states[id(state)] = doubt
+    _states[id(state)] = _State(threading.get_ident(), doubt)
 
 
 def close_state(state: object) -> None:
@@ -71,9 +83,25 @@ def close_state(state: object) -> None:
 
 def inherited() -> Doubt | None:
     """What a solve takes on that does not begin at its start."""
-    return worst(list(_states.values()))
+    return worst(state.doubt for state in _nearby_states())
 
 
 def dispel() -> None:
     """The solve that took those doubts on has ended well."""
-    _states.update(dict.fromkeys(list(_states)))
+    for state in _nearby_states():
+        state.doubt = None
+
+
+def _watched() -> list[tuple[int, Doubted]]:
+    """Each solve with its thread. Other threads may be adding theirs."""
+    return [(each.key[0], solve) for each in _solves.valuerefs() if (solve := each())]
+
+
+def _nearby_states() -> list[_State]:
+    return _nearby([(state.thread, state) for state in list(_states.values())])
+
+
+def _nearby(by_thread: list[tuple[int, _Item]]) -> list[_Item]:
+    """This thread's. If it has none, any may be its solve's."""
+    own = [each for thread, each in by_thread if thread == threading.get_ident()]
+    return own or [each for _, each in by_thread]

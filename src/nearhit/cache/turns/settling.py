@@ -71,6 +71,9 @@ class Settling:
             is_restart = self._of_step[-1] > _RESTART and self._of_step[-3] < _RINGING
             is_restart &= self._of_norm[-1] > _ROUNDING
             self._has_rung |= is_restart or self._bend > _RINGING
+            # At a swing's turning point the step vanishes too, but it has slowed down before.
+            has_kept_pace = self._steps[-2] > (1 - _RINGING) * self._steps[-3]
+            is_restart &= has_kept_pace and self._of_step[-2] < _RINGING
             self._has_restarted |= is_restart and has_held and now < (self._end or math.inf)
             self._least = min(self._least, max(self._of_norm))
         if not self._is_open and self._seen >= _OPENING and self._bend < _SMOOTH:
