@@ -10,7 +10,7 @@ release: 0.7.0
 
 **Cause.** The path's length was added up beyond the end of the solve. And lives began while the solver still moved by a tenth of its norm in each step.
 
-**Fix.** The verdict is closed when the path breaks off at the announced end, and [no life begins on so fast a path](../../decisions/own-solver/a-solve-is-not-its-job.md#false-errors). That leaves 0 and 5 of those 800.
+**Fix.** The verdict is closed when the path breaks off at the announced end, and [no life begins on so fast a path](../../decisions/own-solver/a-solve-is-not-its-job.md#false-errors). That leaves 0 and 6 of those 800.
 A review then found heavy balls that were said to have restarted, at a swing's turning point. A restart now needs the path to have kept its pace until the call before. Asking for a jump of the bend did not separate them.
 
 **Still open:** a solver that begins to ring or swing only after its hits gets the error whatever they did, as 2 of 1,434 FISTAs did. Only an exact solve could tell.

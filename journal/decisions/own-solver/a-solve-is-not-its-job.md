@@ -36,4 +36,4 @@ So a life now begins only if the path would stay within that limit at its presen
 | **The pace stays** | 0 | 3 | 20% |
 
 Both rules include the measured norms. Two of the last three restart, which is forbidden. One solve that had been 21% off, with an error, now gets no hits and is exact.
-With a momentum of 0.99, errors fell from 108 to 5 of 800. None of 3,900 solves was off course in silence.
+With a momentum of 0.99, errors fell from 108 to 5 of 800, and were 6 in a later run. None of 3,900 solves was off course in silence.
