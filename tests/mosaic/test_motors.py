@@ -64,6 +64,24 @@ def test_a_bad_table_is_refused_with_its_cause(tmp_path, text, cause):
         from_table(tmp_path, text)
 
 
+def numbered(tmp_path, text):
+    (table := tmp_path / "places.csv").write_text(text)
+    return motor_positions([Path("/data/0.h5"), Path("/data/1.h5")], table, None, None, 2.0)
+
+
+@pytest.mark.parametrize(("index", "suffix"), [("", ".h5"), ("", ""), ("n", ".h5")])
+def test_the_rows_numbers_are_not_the_names_of_numbered_tiles(tmp_path, index, suffix):
+    text = f"{index},file,x,y\n0,1{suffix},50,25\n1,0{suffix},-100.5,0"
+    assert numbered(tmp_path, text) == pytest.approx(np.array(PIXELS))
+    with pytest.raises(NearhitError, match=r"no line for 0\.h5"):
+        numbered(tmp_path, text.replace("1,0", "1,7"))
+
+
+def test_two_columns_that_name_the_tiles_differently_are_refused(tmp_path):
+    with pytest.raises(NearhitError, match="'n' and 'scan'"):
+        numbered(tmp_path, "n,scan,x,y\n0,1,50,25\n1,0,-100.5,0")
+
+
 def test_a_mapping_takes_the_given_unit():
     given = {"tile 1": (-201, 0), SCANS[1]: np.array([100, 50])}
     assert motor_positions(SCANS, given, None, "um", 2.0) == pytest.approx(np.array(PIXELS))

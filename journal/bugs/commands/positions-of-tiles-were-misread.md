@@ -16,4 +16,7 @@ So are positions of any source that move by 8 pixels or less from tile to tile, 
 **Not done.** Preferring the column that has a unit: `pixel_size_x (um)` would then beat `x`.
 Of 168 variants of four tables, one was read otherwise than meant: `1.500` for 1500. Its tiles are then a thousand times too close, and refused for that.
 
+**A bug that this fix bred,** found by an independent test, which a model ran. Any column could name the tiles, so pandas' index named `0.h5`, `1.h5` and so on, and under `--trust-motors` they lay 352 pixels off.
+Bare numbers now come after other names, and last of all without a heading. Two columns that are as good and disagree are refused.
+
 **Tests.** `tests/mosaic/test_motors.py`, `tests/mosaic/test_joining.py`.

@@ -44,7 +44,8 @@ def read_table(path: Path, scans: list[Path]) -> list[Column]:
     columns = [named[axis][0] for axis in "xyz" if axis in named] or [1, 2]
     if bad := next((r for r in rows if len(r) <= max(columns) or not _fits(r, headings)), None):
         raise NearhitError(f"{path} has the line {','.join(bad)[:80]!r}, but {_FORM}")
-    lines = _lines_of(scans, rows, [at for at in range(len(headings) or 1) if at not in columns])
+    others = {at: heading for at, heading in enumerate(headings or [""]) if at not in columns}
+    lines = _lines_of(scans, rows, others)
     values = _numbers(path, rows, columns)
     for scan, own in zip(scans, lines, strict=True):
         if not all(map(math.isfinite, values[own[0]][:2])):
@@ -113,14 +114,28 @@ def _fits(row: list[str], headings: list[str]) -> bool:
     return not any(row[len(headings) or 3 :])
 
 
-def _lines_of(scans: list[Path], rows: list[list[str]], columns: list[int]) -> list[list[int]]:
-    """For each scan, the rows that name it, in the one of these columns that names most."""
-    cells = [["".join(row[at : at + 1]) for row in rows] for at in columns] or [[]]
-    found = [([line_of(scan, each) for scan in scans], each) for each in cells]
-    names, column = min(found, key=lambda each: each[0].count(None))
-    if None in names:
-        raise NearhitError(f"--positions has no line for {scans[names.index(None)].name}")
-    return [[line for line, cell in enumerate(column) if cell == name] for name in names]
+def _lines_of(scans: list[Path], rows: list[list[str]], columns: dict[int, str]) -> list[list[int]]:
+    """For each scan, the rows that name it, in the one of these headed columns that names most.
+
+    Bare numbers may only count the rows, above all without a heading, so they come last.
+    """
+    found = list[tuple[tuple[int, ...], str, list[list[int]]]]()
+    for at, heading in columns.items():
+        cells = ["".join(row[at : at + 1]) for row in rows]
+        names = [line_of(scan, cells) for scan in scans]
+        is_bare = all(name.isdigit() for name in names if name)
+        rank = not any(names), is_bare, is_bare and not heading, names.count(None)
+        lines = [[line for line, cell in enumerate(cells) if cell == name] for name in names]
+        found.append((rank, heading, lines))
+    best, first, lines = min(found) if found else ((), "", [list[int]()])
+    if [] in lines:
+        raise NearhitError(f"--positions has no line for {scans[lines.index([])].name}")
+    if rivals := [heading for rank, heading, others in found if rank == best and others != lines]:
+        raise NearhitError(
+            f"the columns {first!r} and {rivals[0]!r} of --positions could each name the tiles. "
+            "Remove one"
+        )
+    return lines
 
 
 def _numbers(path: Path, rows: list[list[str]], columns: list[int]) -> list[list[float]]:
