@@ -189,6 +189,16 @@ def test_each_overlap_is_judged_by_its_own_densities(as_tiles):
         placing.place(tiles, motors, None, False, POOL)
 
 
+@pytest.mark.parametrize("factor", [1, 1.3])
+def test_a_sparse_overlap_is_judged_by_its_matter_and_not_by_its_air(as_tiles, monkeypatch, factor):
+    corners, sample = true_corners(motors := motors_of(1, 2)), texture()
+    sample[..., 60:] = 2 * (sample[..., 60:] - 2.5).clip(0)
+    volumes = [cut(sample, corners[0]) + 0.002, cut(sample, corners[1]) * factor]
+    placement = placing.place(as_tiles(volumes, 0.003), motors, "x,y", True, POOL)
+    monkeypatch.delattr(Tile, "mean_density")  # the tiles are closed before the notes are given
+    assert bool(placement.notices()) == (factor > 1)
+
+
 def wires(turn):
     """Parallel to the direction (sin, cos) of this angle, in y and x."""
     profile = ndimage.gaussian_filter(np.random.default_rng(0).normal(size=(24, 700)), 1.5)
@@ -208,6 +218,28 @@ def test_parallel_wires_correct_the_motors_only_across_themselves(as_tiles, turn
     assert np.ptp((placement.corners - placement.by_motors) @ along) < 0.15
     assert np.ptp((placement.corners - corners) @ across) < 0.15
     assert "only parallel lines" in placement.notices()[0]
+
+
+@pytest.mark.parametrize("turn", [0, 0.3])
+def test_wires_that_cross_at_a_small_angle_place_tiles_along_them(as_tiles, turn):
+    corners = true_corners(motors := motors_of(1, 3))
+    sample = wires(turn - 0.08) + wires(turn + 0.08)[::-1]
+    tiles = as_tiles([cut(sample, corner) for corner in corners], 0.3)
+    placement = placing.place(tiles, motors, "x,y", False, POOL)
+    assert error_of(placement, corners) < 0.3 and not placement.notices()
+
+
+def test_clean_wires_that_end_at_the_tiles_sides_dont_move_them(as_tiles):
+    corners = (motors := motors_of(1, 2)) @ placing.MOTOR_AXES["x,y"] + [0, 10, 10]
+    tiles = as_tiles([cut(wires(np.pi / 4), corner) for corner in corners], 0.01)
+    assert error_of(placing.place(tiles, motors, "x,y", False, POOL), corners) < 0.15
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the fall is within the ripples")
+def test_wires_that_barely_cross_place_noisy_tiles_along_them(as_tiles):
+    corners, sample = true_corners(motors := motors_of(1, 3)), wires(-0.02) + wires(0.02)[::-1]
+    tiles = as_tiles([cut(sample, corner) for corner in corners], 0.3)
+    assert error_of(placing.place(tiles, motors, "x,y", False, POOL), corners) < 0.7
 
 
 def test_faint_grains_among_wires_place_tiles_along_them(as_tiles):

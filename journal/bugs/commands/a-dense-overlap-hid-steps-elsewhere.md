@@ -14,4 +14,7 @@ status: fixed
 
 **Cost.** None was seen: in 56 overlaps of sound tiles, some nearly empty, the largest step was 3%.
 
+**A bug that this fix bred,** found by an independent test, which a model ran. An overlap of a few grains in air was refused for a step of 18%. Air reads a little of the matter elsewhere in its tile, and the step was 2% of that tile's density.
+A step now counts only if it also shows with each voxel weighted by its matter (0.5% there, and 18 and 33% for the true steps), or beside the tiles' own densities. The weighted step alone would let a bead in the overlap hide a light plate's.
+
 **Test.** `tests/mosaic/test_joining.py`.

@@ -15,4 +15,8 @@ The search also reaches a pixel further, since motors that were 8 pixels wrong p
 
 **Cost.** A match of 512²×48 voxels takes 2.1 core-seconds, from 1.3. [The decision](../../decisions/instruments/what-an-overlap-measures.md) has the figures.
 
+**A bug that this fix bred,** found by an independent test, which a model ran. Wires that cross at up to 7°, and long fibres, were called parallel, so the motors' 6 pixels stayed, where 0.6.0 was 0.01 off. Their scores fall by only 5% within 6 pixels, and the rule asked for half.
+Any fall beyond a ridge's ripples now counts, and the top is sought between the pixels: 0.05 pixels off. Clean wires at 45° also slid by 11 pixels, since the filter spread the tile's sides into the slopes; those are now taken first.
+**Open:** wires that cross at under about 3°, or a little more in noise, still keep the motors' error, with the note.
+
 **Tests.** `tests/mosaic/test_joining.py`.

@@ -3,10 +3,12 @@
 See journal/decisions/instruments/mosaics.md.
 """
 
+from collections.abc import Callable
+from functools import partial
 from typing import NamedTuple
 
 import numpy as np
-from scipy import fft, ndimage
+from scipy import fft, ndimage, optimize
 
 from nearhit.mosaic.tiles import Tile, box_of
 
@@ -22,7 +24,9 @@ _AS_GOOD = 0.97
 """Of the best peak. Among a regular structure's peaks that are as good, the motors decide."""
 _RIDGE, _PEAK_REACH = 0.5, 6
 """Scores that stay above this share of a peak for so many pixels may be a ridge with noise."""
-_RIDGE_WIDTH = 2.0  # pixels from the motors' place, over which a ridge's scores are faded out
+_RIPPLE, _NOISY_RIPPLE = 0.005, 0.25
+"""The most that a ridge falls over those pixels, and a further share of what it lacks of 1."""
+_RIDGE_WIDTH = 2.0  # pixels from the place along it, over which a ridge's scores are faded out
 
 
 class Match(NamedTuple):
@@ -35,6 +39,8 @@ class Match(NamedTuple):
     step: float = 0.0
     """Between their mean densities in the overlap."""
     density: float = 0.0
+    matter_step: float = 0.0
+    """As a share of the density, with each voxel counted by the matter in it."""
 
 
 class _Part(NamedTuple):
@@ -42,6 +48,7 @@ class _Part(NamedTuple):
     """The fine structure in a box of a tile."""
     mask: np.ndarray
     """`[y, x]`: where the tile has measured it."""
+    raw: np.ndarray
 
 
 def reach(width: float) -> int:
@@ -68,19 +75,23 @@ def match(one: Tile, other: Tile, expected: np.ndarray) -> Match:
     if not scores.max() > 0:
         return Match(expected.astype(float), 0.0, False)
     shifts, guide = np.moveaxis(np.indices(scores.shape), 0, -1) - reaches, scores.copy()
-    best_shift = _peak(scores)
+    best_shift, crests = _peak(scores), []
     for direction in _main_directions(parts[0]) if _stands_out(scores, best_shift) else ():
-        if _falls(scores, best_shift, direction):
+        if _fall(scores, best_shift, direction) > _RIDGE:
             continue
         # Lines hide whatever else the overlap shows, but have no slope along themselves.
         slopes = _scores(_slope(parts[0], direction), _slope(parts[1], direction), reaches)
         top = _peak(slopes * (scores > _RIDGE * scores.max()))
-        if _stands_out(slopes, top) and _falls(slopes, top, direction):
+        crest, ripple = _crest(scores, best_shift), _RIPPLE + _NOISY_RIPPLE * (1 - scores.max())
+        if _stands_out(slopes, top) and _fall(slopes, top, direction) > _RIDGE:
             guide += slopes
+        elif slopes[*top] > _FAINT and _fall(scores, crest, direction) > ripple:  # long or slanting
+            crests.append((direction, crest - reaches))
         else:
             unmeasured.append(direction)
-    for direction in unmeasured:
-        guide *= np.exp(-np.square(shifts @ direction / _RIDGE_WIDTH) / 2)
+            crests.append((direction, 0 * reaches))
+    for direction, shift in crests:
+        guide *= np.exp(-np.square((shifts - shift) @ direction / _RIDGE_WIDTH) / 2)
     peak = _peak(guide)
     around, best = guide[box_of((peak - 1).clip(0), np.full(3, 3))], min(float(scores[*peak]), 1.0)
     if peak.min() == 0 or around.shape != (3, 3, 3) or not around.all():  # it may lie beyond
@@ -90,8 +101,10 @@ def match(one: Tile, other: Tile, expected: np.ndarray) -> Match:
     step, density = (
         each.sum() / max(each.size, 1) for each in (first - second, abs(first + second) / 2)
     )
-    directions = np.reshape(unmeasured, (-1, 3))
-    return Match(offset + _summit(around), best, agrees, directions, float(step), float(density))
+    matter = abs(first + second) / 2
+    matter_step = (matter * (first - second)).sum() / (np.square(matter).sum() or 1)
+    steps = map(float, (step, density, matter_step))
+    return Match(offset + _summit(around), best, agrees, np.reshape(unmeasured, (-1, 3)), *steps)
 
 
 def _scores(first: _Part, second: _Part, reaches: np.ndarray) -> np.ndarray:
@@ -123,27 +136,44 @@ def _stands_out(scores: np.ndarray, peak: np.ndarray) -> bool:
     return bool(scores[*peak] >= min(_ALIKE, max(_FAINT, _STANDS_OUT * spread)))
 
 
-def _falls(scores: np.ndarray, peak: np.ndarray, direction: np.ndarray) -> bool:
-    """Whether the scores fall off from this peak along a line."""
-    steps = np.arange(-_PEAK_REACH, _PEAK_REACH + 1)
-    places = peak[:, None] + direction[:, None] * steps
-    line = ndimage.map_coordinates(np.where(scores, scores, np.nan), places, order=1, cval=np.nan)
-    return bool((line < _RIDGE * scores[*peak]).any())
+def _crest(scores: np.ndarray, start: np.ndarray) -> np.ndarray:
+    """Their top between the pixels. On a slanting ridge it may be far from the best whole one."""
+    spline, bounds = _spline(scores), [(0, size - 1) for size in scores.shape]
+    top = optimize.minimize(lambda at: -spline(at[:, None])[0], start, bounds=bounds, tol=1e-8)
+    return np.asarray(top.x)
+
+
+def _fall(scores: np.ndarray, peak: np.ndarray, direction: np.ndarray) -> float:
+    """The share of a peak that the scores lose along a line."""
+    places = peak[:, None] + direction[:, None] * np.arange(-_PEAK_REACH, _PEAK_REACH + 1)
+    line = _spline(scores)(places)
+    is_judged = ndimage.map_coordinates(np.where(scores, 1, np.nan), places, order=1) > 0
+    return float(1 - line[is_judged].min(initial=line[_PEAK_REACH]) / line[_PEAK_REACH])
+
+
+def _spline(scores: np.ndarray) -> Callable[[np.ndarray], np.ndarray]:
+    """Shifts that weren't judged take the nearest score, since a step to 0 would ring."""
+    nearest = ndimage.distance_transform_edt(scores == 0, None, False, True)
+    knots = ndimage.spline_filter(scores[*nearest], mode="mirror")
+    return partial(ndimage.map_coordinates, knots, mode="mirror", prefilter=False)
 
 
 def _main_directions(part: _Part) -> np.ndarray:
     """Three unit rows at right angles. Any lines in the part lie along the first."""
-    slopes = np.array([_slope(part, axis).values[:, part.mask].ravel() for axis in np.eye(3)])
+    each = [_slope(part, axis) for axis in np.eye(3)]
+    slopes = np.array([slope.values[:, slope.mask].ravel() for slope in each])
     return np.linalg.eigh((slopes @ slopes.T).astype(float))[1].T
 
 
 def _slope(part: _Part, direction: np.ndarray) -> _Part:
+    """Taken before the filter and away from the box's sides, at which slanting lines would end."""
     slopes = (
-        np.float32(share) * ndimage.gaussian_filter(part.values, 1, order, mode="nearest")
+        np.float32(share) * ndimage.gaussian_filter(part.raw, 1, order, mode="nearest")
         for share, order in zip(direction, np.eye(3, dtype=int), strict=True)
         if share
     )
-    return part._replace(values=sum(slopes, np.zeros_like(part.values)))
+    mask = ndimage.binary_erosion(part.mask, iterations=2)
+    return _Part(_filtered(sum(slopes, np.zeros_like(part.raw)) * mask), mask, part.raw)
 
 
 def shared_voxels(
@@ -189,9 +219,8 @@ def _filtered(values: np.ndarray) -> np.ndarray:
 
 def _structure(tile: Tile, start: np.ndarray, size: np.ndarray) -> _Part:
     box = box_of(start, size)
-    return _Part(
-        _filtered(tile.read(box, edge=True)), tile.inside(np.r_[box[1]], np.r_[box[2]]) > _RIM
-    )
+    raw = tile.read(box, edge=True)
+    return _Part(_filtered(raw), tile.inside(np.r_[box[1]], np.r_[box[2]]) > _RIM, raw)
 
 
 def _correlated(

@@ -44,6 +44,8 @@ class Placement(NamedTuple):
     """Those that were set aside have `agrees` False."""
     tiles: list[Tile]
     """Those of relative density are levelled on their neighbours."""
+    steps: str
+    """Words on any steps in density, from when the tiles were open."""
 
     def notices(self) -> list[str]:
         def named(pairs: Iterable[Pair]) -> str:
@@ -59,7 +61,7 @@ class Placement(NamedTuple):
             f"along those: {lines}",
             "the densities are relative. Each such tile was levelled on its neighbours, so "
             "contrasts over many tiles are less sure" * bool(are_relative(self.tiles)),
-            uneven(self.tiles, self.matches, NOTED_STEP),
+            self.steps,
         ]
         return [*filter(None, notices)]
 
@@ -119,7 +121,8 @@ def place(
         )
     if not trust_motors and (steps := uneven(tiles, matches, _REFUSED_STEP)):
         raise NearhitError(f"{steps}, or pass --trust-motors to join them as they are")
-    return Placement(axes, by_motors, corners, matches, levelled(tiles, corners, pairs))
+    steps = uneven(tiles, matches, NOTED_STEP)
+    return Placement(axes, by_motors, corners, matches, levelled(tiles, corners, pairs), steps)
 
 
 def are_relative(tiles: Sequence[Tile]) -> dict[str, bool]:
@@ -128,13 +131,21 @@ def are_relative(tiles: Sequence[Tile]) -> dict[str, bool]:
 
 
 def uneven(tiles: Sequence[Tile], matches: dict[Pair, Match], share: float) -> str:
-    """Words on the pairs whose densities differ by over this share of their overlap's own."""
+    """Words on the pairs whose densities differ by over this share of their overlap's own.
+
+    Air reads a little of the matter elsewhere in its tile, so a step that lies only in the air of
+    an overlap must be as large beside the tiles' densities too.
+    """
     pairs = [
         (a, b)
         for (a, b), found in matches.items()
         if found.agrees
         and abs(found.step) > share * found.density
         and not (tiles[a].is_relative or tiles[b].is_relative)
+        and (
+            abs(found.matter_step) > share
+            or abs(found.step) > share * max(tiles[a].mean_density(), tiles[b].mean_density())
+        )
     ]
     if not pairs:
         return ""

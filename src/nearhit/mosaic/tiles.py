@@ -31,6 +31,11 @@ class Tile(NamedTuple):
         """Of the cylinder that is in view at every angle."""
         return min(self.volume.shape[1:]) / 2
 
+    def mean_density(self) -> float:
+        """Roughly, from some of its slices."""
+        slices = range(0, depth := self.volume.shape[0], max(depth // 16, 1))
+        return float(np.mean([abs(self.volume[at : at + 1].mean()) for at in slices]))
+
     def read(self, box: Box, edge: bool = False) -> np.ndarray:
         """The box may reach beyond the tile. There lie zeros, or to the sides the tile's `edge`."""
         starts, stops = np.array([(part.start, part.stop) for part in box]).T
