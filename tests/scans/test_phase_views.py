@@ -121,6 +121,18 @@ def _marker(frames):
     frames[[9, 58], 30, 40] = -9999
 
 
+def _lone_jumps(frames):
+    frames[[9, 58], 20:44:6, 30:66:6] += 2 * np.pi
+
+
+def _streak(frames):
+    frames[[9, 58], 30, 40:] += 2 * np.pi
+
+
+def _small_marker(frames):
+    frames[[9, 58], 30, 40] = -10
+
+
 def _nonsense(frames):
     rows, columns = np.indices(frames.shape[1:])
     frames[[9, 58]] = np.sin(rows / 5) * np.sin(columns / 7)
@@ -128,7 +140,15 @@ def _nonsense(frames):
 
 @pytest.mark.parametrize("width", [FITS, WIDE])
 @pytest.mark.parametrize(
-    ("spoil", "cause"), [(_patch, "jumps by 2π"), (_marker, "ten turns"), (_nonsense, "is unlike")]
+    ("spoil", "cause"),
+    [
+        (_patch, "jumps by 2π"),
+        (_marker, "ten turns"),
+        (_nonsense, "is unlike"),
+        (_lone_jumps, "lone pixels"),
+        (_streak, "jumps by 2π"),
+        (_small_marker, "lone pixels"),
+    ],
 )
 def test_every_spoilt_view_is_named_in_one_stop(tmp_path, width, spoil, cause):
     spoil(frames := with_planes(-lags(width)))
@@ -137,6 +157,35 @@ def test_every_spoilt_view_is_named_in_one_stop(tmp_path, width, spoil, cause):
     (question,) = stop.value.questions
     assert question.answers[0].options == {"skip_proj": "3,9,58"}
     assert len(prepared(tmp_path, frames, phase_sign="negative", skip_proj="3,9,58")[0]) == 117
+
+
+@pytest.mark.parametrize(("first", "last"), [(50, 58), (50, 79), (0, 13)])
+@pytest.mark.parametrize("strength", [0, 8])
+def test_a_long_run_of_failed_views_is_named(tmp_path, first, last, strength):
+    frames, rng = -lags(FITS), np.random.default_rng(0)
+    noise = rng.normal(size=(2, last + 1 - first, *frames.shape[1:]))
+    frames[first : last + 1] = (
+        strength * ndimage.gaussian_filter(noise[0], (0, 4, 4)) + noise[1] / 50
+    )
+    with pytest.raises(OpenQuestions, match=f"--skip-proj {first}-{last} "):
+        prepared(tmp_path, with_planes(frames))
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="they resemble one another")
+def test_a_long_run_of_views_that_failed_alike_is_named(tmp_path):
+    _nonsense(frames := -lags(FITS))
+    frames[50:70], frames[9] = frames[9] + frames[50:70] / 100, frames[8]
+    with pytest.raises(OpenQuestions):
+        prepared(tmp_path, with_planes(frames), phase_sign="negative")
+
+
+@pytest.mark.parametrize("pitch", [7, 8, 9, 10, 12])
+def test_the_views_of_a_wide_regular_mesh_are_sound(tmp_path, pitch):
+    places = np.arange(-130, 130, pitch)[:, None]
+    along_y = shapes(Kind.BOX, places * [1, 0, 0] + [0, 0, -3], [1.5, 300, 2], 0.03)
+    along_x = shapes(Kind.BOX, places * [0, 1, 0] + [0, 0, 2], [300, 1.5, 2], 0.03)
+    lines = views_of(MEDIUM, along_x, along_y, noise=0.02)
+    assert prepared(tmp_path, wrapped(lines), phase_sign="negative")[1].is_relative
 
 
 def test_a_jump_is_named_by_its_view_wherever_that_lies(tmp_path):
@@ -164,6 +213,12 @@ def test_a_view_of_nonsense_is_named_among_far_apart_views_of_fine_texture(tmp_p
 def test_wrapped_phase_that_was_changed_is_refused(tmp_path, spoil, cause):
     with pytest.raises(NearhitError, match=cause):
         prepared(tmp_path, spoil(wrapped(lags(WIDE))), phase_sign="negative")
+
+
+def test_sharp_grains_in_steep_structure_are_no_spikes(tmp_path):
+    lines = views_of(BEAD * [*[1] * 9, 5])
+    lines[9, 12, 48] += 4
+    assert np.abs(prepared(tmp_path, with_planes(-lines))[0] - lines).max() < 0.05
 
 
 def test_a_face_that_casts_a_step_of_one_turn_is_no_jump(tmp_path):

@@ -8,6 +8,7 @@ from itertools import pairwise, starmap
 from typing import NamedTuple
 
 import numpy as np
+from numpy.lib.stride_tricks import sliding_window_view
 
 from nearhit.checks.raw_phase import check_unwrapped
 from nearhit.errors import NearhitError
@@ -41,6 +42,7 @@ _REWRAPPED_CHANGE = 0.25  # of that between neighbouring views as they were give
 _BRIDGED_VIEWS = 4
 _LEAST_LIKENESS = 0.4
 _UNLIKE_SHARE = 0.6  # of the usual likeness
+_UNLIKE_SWINGS = 4  # below it, of its usual change from one pair of views to the next
 
 _Fault = tuple[str, str]
 """What is wrong with a view's phase, and any remedy besides leaving it out."""
@@ -53,6 +55,10 @@ _WILD = "has steps of over ten turns", "Give it in radians, with NaN for pixels 
 _JUMPS = (
     "spans over a turn, but still jumps by 2π between neighbouring pixels",
     "Or give np.angle(np.exp(1j * phase)), which is then unwrapped anew",
+)
+_SPIKES = (
+    "has lone pixels that are over half a turn from all their neighbours",
+    "Or set those to NaN",
 )
 _UNLIKE = "is unlike that at the neighbouring angles, as if its retrieval had failed", ""
 
@@ -206,6 +212,9 @@ def _measure(
         steps, excesses = _steep_steps(phase)
         if steps.max(initial=0) > _LARGEST_STEP:
             return found._replace(fault=_WILD)
+        # Each has four steps. Among many others they are the corners of true, steep structure.
+        if len(steps) and 4 * _spikes(phase) >= len(steps) / 2:
+            return found._replace(fault=_SPIKES)
         turns = np.maximum(np.rint(excesses / _TURN), 1)
         jumps = np.count_nonzero(np.abs(excesses - _TURN * turns) < _JUMP_TOLERANCE)
         if jumps >= max(_FEWEST_JUMPS, len(excesses) / 2):
@@ -226,10 +235,24 @@ def _steep_steps(phase: np.ndarray) -> tuple[np.ndarray, np.ndarray]:
             np.where(np.isin(at, range(steps.shape[1])), steps[rows, at % steps.shape[1]], np.nan)
             for at in (columns - 1, columns + 1)
         )
+        # The two sides of a streak that is one pixel wide lie in each other's slope.
+        back = np.sign(steps[rows, columns]) * _TURN
+        before, after = (
+            np.where(np.abs(each + steps[rows, columns]) < 2 * _JUMP_TOLERANCE, each + back, each)
+            for each in (before, after)
+        )
         sizes.append(np.abs(steps[rows, columns]))
         excess = np.abs(steps[rows, columns] - (before + after) / 2)
         excesses.append(excess[np.abs(before - after) < 2 * _JUMP_TOLERANCE])
     return np.concatenate(sizes), np.concatenate(excesses)
+
+
+def _spikes(phase: np.ndarray) -> int:
+    """The number of pixels that lie over half a turn from four even neighbours."""
+    rows, columns = np.nonzero(np.abs(np.diff(phase[1:-1, :-1])) > math.pi)
+    around = phase[np.add.outer([0, 2, 1, 1], rows), np.add.outer([1, 1, 0, 2], columns)]
+    heights = np.abs(phase[rows + 1, columns + 1] - around.mean(axis=0))
+    return int(np.count_nonzero(np.ptp(around, axis=0) < heights / 4))
 
 
 def _plain(view: _View, instead: np.ndarray | None = None) -> np.ndarray:
@@ -256,7 +279,7 @@ def _check_rewrapping(scan: Scan, threes: list[_View]) -> None:
 
 def _ask_about_faults(scan: Scan, order: np.ndarray, views: list[_View]) -> np.ndarray:
     """Returns which of these views, in the `order` of their angles, are sound."""
-    path, faults = scan.source.path, _faults(views)
+    path, faults = scan.source.path, _faults(views, np.mod(scan.angles[order], _TURN))
     if np.mean([view.noiseless_share for view in views]) > _LEAST_PADDING:
         ask(
             f"the phase in {path} is exactly 0 or has no noise in parts that change with the view",
@@ -274,7 +297,7 @@ def _ask_about_faults(scan: Scan, order: np.ndarray, views: list[_View]) -> np.n
     return is_sound
 
 
-def _faults(views: list[_View]) -> list[_Fault | None]:
+def _faults(views: list[_View], angles: np.ndarray) -> list[_Fault | None]:
     """Each view's own fault, unless its neighbours clear it, or else any that they show."""
     faults = [view.fault for view in views]
     for at in (at for at, view in enumerate(views) if view.fault == _JUMPS):
@@ -286,21 +309,18 @@ def _faults(views: list[_View]) -> list[_Fault | None]:
         )
         faults[at] = None if given < anew else _JUMPS
     used = [at for at, fault in enumerate(faults) if not fault]
-    for at in _strangers([_plain(views[at]) for at in used]):
+    for at in _strangers([_plain(views[at]) for at in used], angles[used]):
         faults[used[at]] = _UNLIKE
     return faults
 
 
-def _strangers(views: list[np.ndarray]) -> list[int]:
-    """The views in short runs that resemble none nearby, where neighbours usually do."""
-    from scipy import ndimage
-
+def _strangers(views: list[np.ndarray], angles: np.ndarray) -> list[int]:
+    """The views that resemble none nearby, where neighbours usually do."""
     if len(views) <= _COMPARED_VIEWS:
         return []
     links = np.array([*starmap(_likeness, pairwise(views))])
-    usual = ndimage.median_filter(links, _COMPARED_VIEWS, mode="mirror")
-    least = np.where(usual > _LEAST_LIKENESS, _UNLIKE_SHARE * usual, -1)
-    found = []
+    nearby = sliding_window_view(np.pad(links, _COMPARED_VIEWS // 2, "reflect"), _COMPARED_VIEWS)
+    least, found = _least_likeness(nearby), _long_failures(links, np.diff(angles))
     for run in np.split(np.arange(len(views)), np.flatnonzero(links < least) + 1):
         first, last = run[0], run[-1]
         pairs = [(first, at) for at in range(max(first - _BRIDGED_VIEWS, 0), first)]
@@ -309,6 +329,30 @@ def _strangers(views: list[np.ndarray]) -> list[int]:
             _likeness(views[a], views[b]) < least[min(a, b)] for a, b in pairs
         ):
             found += run.tolist()
+    return found
+
+
+def _least_likeness(links: np.ndarray) -> np.ndarray:
+    """Of sound neighbours among these. That of a regular mesh swings widely with the angle."""
+    usual = np.median(links, axis=-1)
+    swing = np.median(np.abs(np.diff(links)), axis=-1)
+    least = np.minimum(_UNLIKE_SHARE * usual, usual - _UNLIKE_SWINGS * swing)
+    return np.where(usual > _LEAST_LIKENESS, least, -1)
+
+
+def _long_failures(links: np.ndarray, steps: np.ndarray) -> list[int]:
+    """The views of runs that are too long to judge by their neighbours, and begin and end at once.
+
+    Views that are further apart than most may well be unlike.
+    """
+    is_low = (links < _least_likeness(links)) & (steps < 1.5 * np.median(steps))
+    found, count = list[int](), len(links)
+    for start, stop in np.flatnonzero(np.diff(np.r_[0, is_low, 0])).reshape(-1, 2).tolist():
+        ends = [(start, start - 1)] * (start > 0) + [(stop - 1, stop)] * (stop < count)
+        if stop - start > _BRIDGED_VIEWS and all(
+            links[inner] < _UNLIKE_SHARE * links[outer] for inner, outer in ends
+        ):
+            found += range(start + (start > 0), stop + (stop == count))
     return found
 
 
