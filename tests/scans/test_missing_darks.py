@@ -72,6 +72,15 @@ def test_a_dummy_dark_is_asked_about_in_spite_of_masked_pixels_and_copied_flats(
         corrections_of(write_exchange(tmp_path / "s.h5", made))
 
 
+@pytest.mark.parametrize("odd", [[1, 2], [65535, 65535]], ids=["a counter", "a bad pixel"])
+def test_a_dummy_dark_with_an_odd_pixel_is_asked_about(tmp_path, odd):
+    made = scan_with()
+    made.darks = np.zeros_like(made.darks[:2])
+    made.darks[:, 0, 0] = odd
+    with pytest.raises(OpenQuestions, match="only the zeros in"):
+        corrections_of(write_exchange(tmp_path / "s.h5", made))
+
+
 def test_constant_darks_suit_a_scan_without_noise(tmp_path):
     made = scan_with()
     made.frames[:], made.flats[:], made.darks[:] = 100 + 9e3 * np.exp(-made.attenuation), 9100, 100

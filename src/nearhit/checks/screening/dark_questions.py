@@ -12,6 +12,7 @@ from nearhit.scans.read.layout import NO_DARKS
 from nearhit.scans.scan import Scan
 
 _LEAST_DENSITY_ERROR = 0.02
+_ODD_PIXELS = 0.01  # of a frame
 
 
 def ask_if_missing(scan: Scan) -> None:
@@ -50,13 +51,14 @@ def with_a_counters_darks_named(scan: Scan) -> Scan:
 
 
 def _constant_level(darks: Frames) -> float | None:
-    """The largest of their values, if each frame has only one. A measured frame has several."""
+    """The largest of their values, if each frame has only one, but for a counter or bad pixels."""
     levels = [0.0]
     for at in range(len(darks)):
         frame = darks.read(at, at + 1)
-        if len(values := frame[np.isfinite(frame)]) and values.min() < values.max():
-            return None
-        levels += values[:1].tolist()
+        if len(values := frame[np.isfinite(frame)]):
+            levels.append(float(np.median(values)))
+            if np.mean(values != levels[-1]) > _ODD_PIXELS:
+                return None
     return max(levels, key=abs)
 
 
