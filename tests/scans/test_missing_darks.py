@@ -81,6 +81,16 @@ def test_a_dummy_dark_with_an_odd_pixel_is_asked_about(tmp_path, odd):
         corrections_of(write_exchange(tmp_path / "s.h5", made))
 
 
+def test_constant_darks_behind_a_link_count_once_named(tmp_path):
+    path = write_exchange(tmp_path / "s.h5", made := scan_with(), without=["data_dark"])
+    with h5py.File(tmp_path / "d.h5", "w") as darks, h5py.File(path, "a") as file:
+        darks["frames"] = np.full_like(made.darks, 100)
+        file["exchange/data_dark"] = h5py.ExternalLink("d.h5", "frames")
+    with pytest.raises(OpenQuestions, match="only the constant 100 in") as stop:
+        corrections_of(path)
+    assert not corrections_of(path, **stop.value.questions[0].answers[-2].options).describe()
+
+
 def test_constant_darks_suit_a_scan_without_noise(tmp_path):
     made = scan_with()
     made.frames[:], made.flats[:], made.darks[:] = 100 + 9e3 * np.exp(-made.attenuation), 9100, 100

@@ -79,6 +79,19 @@ def test_air_may_have_smooth_noise(tmp_path, shape):
     assert not prepared(tmp_path, waves(lines))[1].is_relative
 
 
+@pytest.mark.parametrize("seed", range(3))
+def test_air_may_be_noisier_in_some_views(tmp_path, seed):
+    rng, lines = np.random.default_rng(seed), views_of(balls(28, -6, 6, 200, 0.1), noise=0)
+    noise = rng.normal(0, 0.02, lines.shape) * rng.lognormal(0, 1, (120, 1, 1)).clip(0.3, 10)
+    assert not prepared(tmp_path, waves(lines + noise))[1].is_relative
+
+
+@pytest.mark.xfail(strict=True, raises=OpenQuestions, reason="it looks like an unlit rim")
+def test_phase_whose_scale_varies_by_view_is_not_asked_about(tmp_path):
+    lines = views_of(shapes(Kind.BOX, [0, 0, 0], [28, 28, 6], 0.08))
+    prepared(tmp_path, waves(lines * np.random.default_rng(0).normal(1, 0.03, (120, 1, 1))))
+
+
 def test_air_with_a_drifting_pattern_can_be_named(tmp_path):
     noise = ndimage.gaussian_filter(np.random.default_rng(0).normal(size=(120, 64, 96)), 4)
     lines = views_of(balls(28, -6, 6, 200, 0.1), noise=0.02) + 0.005 * noise / noise.std()
@@ -186,6 +199,14 @@ def test_the_views_of_a_wide_regular_mesh_are_sound(tmp_path, pitch):
     along_x = shapes(Kind.BOX, places * [0, 1, 0] + [0, 0, 2], [300, 1.5, 2], 0.03)
     lines = views_of(MEDIUM, along_x, along_y, noise=0.02)
     assert prepared(tmp_path, wrapped(lines), phase_sign="negative")[1].is_relative
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="the other half is alike")
+def test_a_view_that_is_half_empty_is_named(tmp_path):
+    frames = -lags(FITS)
+    frames[[9, 58], 36:] = np.random.default_rng(0).normal(0, 0.02, frames[0, 36:].shape)
+    with pytest.raises(OpenQuestions):
+        prepared(tmp_path, with_planes(frames))
 
 
 def test_a_jump_is_named_by_its_view_wherever_that_lies(tmp_path):

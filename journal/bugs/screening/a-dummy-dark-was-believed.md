@@ -13,5 +13,5 @@ release: 0.7.0
   a level in the file's field for the offset, or belong to flats without any noise. Copies of one measured flat no longer pass for those.
 - **Not chosen:** A tighter test of the flats' variance. Dark current has shot noise, so such a camera's flats are exactly a photon counter's, and so are those of a gain of 1.03 with an offset of 3%.
 - **Cost:** A photon counter whose darks are all zero is asked once, and `--dark-path none` answers for a beamtime. An earlier release's unfinished job can't be asked, so its zeros stand if its flats' variance is their mean; doubting those failed four tests of sound jobs. Of the 2,766 tests of scans, 22 had such sound scans, and now give the answer.
-- **A gap in this fix,** which an independent test found: one other pixel, such as a frame counter or 65535, made a dummy pass for measured, and the volume 19% too light. A hundredth of a frame's pixels may now differ. So a photon counter's zeros with a few hot pixels are asked about too.
+- **A gap in this fix,** which an independent test found: one other pixel, such as a frame counter or 65535, made a dummy pass for measured, and the volume 19% too light. A hundredth of a frame's pixels may now differ. So a photon counter's zeros with a few hot pixels are asked about too. For darks behind an external link, the advice named the linked file, which failed; it now names the scan's.
 - **Tests:** `tests/scans/test_missing_darks.py`, and the dummy dark in `tests/recon/upgrade/test_released_0_6_0.py`.

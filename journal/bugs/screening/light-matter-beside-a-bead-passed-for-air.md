@@ -15,4 +15,7 @@ The same fault made a small, light plate in true air too light, in 10 of 12 scan
 
 **Cost.** An artefact that drifts slowly in true air looks like such a texture. The densities are then relative until `--air` names it. [The decision](../../decisions/instruments/evidence-for-air-and-sound-views.md) has the figures.
 
+**A bug that this fix bred,** found by an independent test, which a model ran. Air whose noise varied from view to view became relative, since the noisiest view was held to the median's noise. Each view is now judged by its own.
+**Open:** phase whose scale varies by 3% from view to view is asked about as an unlit rim.
+
 **Tests.** `tests/scans/test_phase_views.py`.

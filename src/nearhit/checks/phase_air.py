@@ -67,7 +67,7 @@ def has_hollows(sample: Sample, views: np.ndarray, air: np.ndarray) -> bool:
     """Whether parts of these levelled views are lighter than the air, beyond a halo of matter's."""
     from scipy import ndimage  # slow to import
 
-    views = np.nan_to_num(views)
+    views = np.nan_to_num(views) / sample.loudness
     nearby = ndimage.maximum_filter(views.clip(0), _HALO_CELLS, axes=(1, 2))
     noise = np.maximum(sample.noise, views[:, air].std())
     return bool(np.mean(-views > _HALO * nearby + _DEVIATIONS * noise) > _HOLLOW_SHARE)
@@ -83,7 +83,8 @@ def _flat_cells(sample: Sample, known: np.ndarray, seeds: np.ndarray, is_named: 
     """Those that lie in one plane with most of the seeds, in every view. None if all nearly do."""
     flat = seeds
     for remaining in reversed(range(_FITS)):
-        worst = np.fmax.reduce(np.abs(views := levelled(sample.phases[:, 1], flat)), axis=0)
+        views = levelled(sample.phases[:, 1], flat) / sample.loudness
+        worst = np.fmax.reduce(np.abs(views), axis=0)
         limit = _flatness(sample, views)
         if remaining == _FITS - 1 and not is_named and flat.any():  # a holder may cross the sides
             limit = np.maximum(limit, np.median(worst[flat]))

@@ -96,6 +96,8 @@ class Sample(NamedTuple):
     """What a pixel's noise would leave in each cell's mean."""
     padding: np.ndarray
     """The pixels that no view has measured."""
+    loudness: np.ndarray
+    """`[place, 1, 1]`: how many times that noise the middle view has, and at least 1."""
 
 
 class _View(NamedTuple):
@@ -134,8 +136,10 @@ def sample_views(scan: Scan, checks: bool) -> Sample:
         order = order[is_sound] if is_sound.any() else order
     chosen = measured(_in_threes(order))
     phases = np.reshape([view.phase for view in chosen], (-1, 3, *grid.areas.shape))
-    noise = np.median([view.noise for view in chosen]) / np.sqrt(grid.areas)
-    return Sample(grid, phases, np.array([v.absorption for v in chosen[1::3]]), noise, padding)
+    noise, middles = np.median([view.noise for view in chosen]), chosen[1::3]
+    loudness = np.fmax([view.noise / (noise or np.inf) for view in middles], 1)[:, None, None]
+    absorptions = np.array([view.absorption for view in middles])
+    return Sample(grid, phases, absorptions, noise / np.sqrt(grid.areas), padding, loudness)
 
 
 def levelled(views: np.ndarray, weights: np.ndarray | None = None) -> np.ndarray:

@@ -32,7 +32,8 @@ def ask_if_missing(scan: Scan) -> None:
     only = f", only the zeros in {darks.stack.name}" if darks else ""
     if darks and level:
         only = f", only the constant {level:g} in {darks.stack.name}"
-        answers += [Answer({"dark_file_name": darks.stack.paths[0]}, "if that is the true offset")]
+        home = darks.stack.paths[0] if scan.layout.format == "TIFF" else source.path
+        answers += [Answer({"dark_file_name": home}, "if that is the true offset")]
     ask(
         f"found no darks for {source.path}{only}, and a camera's offset would make the sample "
         "too light",
