@@ -248,7 +248,7 @@ IN_PLACE_OF_ARRAYS = {
     "angle_step": 2.0, "angles_file": "a.txt", "flat_file_name": "f.h5", "dark_path": "none",
     "dark_file_name": "d.h5", "normalised": "transmission", "data_path": "a/b", "skip_angles": 1,
 }  # fmt: skip
-ARRAYS = {"scan": np.ones((4, 2, 8)), "flats": np.ones((2, 8)), "darks": np.full((2, 8), 0.1)}
+ARRAYS = {"scan": np.ones((4, 2, 8)), "flats": np.ones((2, 8)), "darks": 0.1 * np.eye(2, 8)}
 ARRAYS |= {"angles": np.arange(4.0), "lamino_angle": 20, "out": "v.h5"}
 
 

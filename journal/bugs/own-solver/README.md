@@ -69,7 +69,7 @@
 | [hits-were-late-again-beside-a-thread](hits-were-late-again-beside-a-thread.md) | Without the patched bytecode, a wait for another thread as a lookup was entered went uncounted | 0.5.0 | fixed |
 | [in-place-calls-spoil-blends](in-place-calls-spoil-blends.md) | A call that overwrote its input made later hits up to 263% wrong, while audits reported no error. | 0.3.0 | fixed |
 | [large-chunks-overran-memory](large-chunks-overran-memory.md) | Large compressed chunks, and the many sources of a virtual scan, took memory that `plan` didn't count | 0.3.0 | fixed |
-| [linear-changed-the-layout](linear-changed-the-layout.md) | `linear` and split operators gave a function C-ordered arrays, whatever the solver's were | 0.7.0 | fixed |
+| [linear-changed-the-layout](linear-changed-the-layout.md) | `linear` gave a function C-ordered arrays, whatever the solver's were | 0.7.0 | fixed |
 | [locations-outgrow-memory](locations-outgrow-memory.md) | A client's records of locations were outside `memory` | 0.3.0 | fixed |
 | [lookup-waits-while-memory-is-freed](lookup-waits-while-memory-is-freed.md) | A lookup stalled for a second while its client gave memory back | 0.3.0 | fixed |
 | [many-read-a-refilled-buffer-late](many-read-a-refilled-buffer-late.md) | `many` gave every location the last chunk's values if a generator refilled one buffer | 0.7.0 | fixed |

@@ -33,8 +33,9 @@ outputs.write = lambda *_: os._exit(1)
 """
 SMALL_DISK = """
 import shutil
+from nearhit.state.packs import KEPT_FREE
 usage = shutil.disk_usage
-shutil.disk_usage = lambda path: usage(path)._replace(free=3 << 20)
+shutil.disk_usage = lambda path: usage(path)._replace(free=(3 << 20) + 2 * KEPT_FREE)
 """
 
 

@@ -21,6 +21,7 @@ from nearhit.jobs.records import JobRecords
 from nearhit.recon import driver
 from nearhit.recon.job.run_report import RunReport
 from nearhit.state.ledger import list_jobs
+from nearhit.state.packs import KEPT_FREE
 from tests.recon import stopped_jobs
 from tests.recon.jobs import command, distance, read, wait_for
 from tests.recon.killed_commands import at_start
@@ -278,7 +279,8 @@ def small_disk(tmp_path):
 def test_a_restart_makes_room_on_a_disk_that_the_jobs_saves_have_filled(solve, small_disk):
     stop_after(solve, 10, work_dir=small_disk / "work")
     # A job needs room for two saves, and whether a second was under way at the stop is chance.
-    next(small_disk.rglob("*.pack")).with_name("1-11-00.pack").write_bytes(bytes(2 << 20))
+    second = next(small_disk.rglob("*.pack")).with_name("1-11-00.pack")
+    second.write_bytes(bytes((2 << 20) + 2 * KEPT_FREE))
     with open(small_disk / "filler", "wb", buffering=0) as filler, suppress(OSError):
         while True:
             filler.write(bytes(1 << 16))
