@@ -282,6 +282,30 @@ def test_recoveries_that_gain_nothing_stop_the_job(earlier, stops):
     assert ("it broke" in proposal.futile) == stops
 
 
+@pytest.mark.parametrize("may_return", [True, False])
+def test_a_team_that_a_loss_has_left_too_small_waits_for_the_node(may_return):
+    nodes = [Member(name=name, life=name) for name in "abc"]
+    seats, record = [Endpoint((n.name, 0), "old") for n in nodes], JobRecord("job.0", epoch=1)
+    machine = Election(
+        "a", seats[0], 3, election.Join(record, Team(nodes, seats, [])), 0,
+        lambda team: len(team) == 3, fits_once_back=lambda: may_return,
+    )  # fmt: skip
+    free = [
+        Worker(node, State.FREE, seat, ending=Ending("node c is gone", "c"))
+        for node, seat in zip(nodes, seats, strict=True)
+    ]
+
+    def step(up, now):
+        machine.handle(election.RegistryRead(record, None, [w.node.name for w in up]), now)
+        return machine.handle(election.Probed(up), now)
+
+    first = step(free[:2], 0)
+    assert isinstance(first, election.ReportLoss if may_return else election.Propose)
+    if may_return:
+        assert not first.final and not step(free[:2], 3600).final
+        assert step(free, 3601).team.members == nodes
+
+
 def test_one_end_of_a_broken_link_is_left_out():
     assert len(fully_connected({"a": {"c"}, "b": set(), "c": {"a"}}) & {"a", "c"}) == 1
 

@@ -269,8 +269,9 @@ class Election:
                 return ReportLoss(self._record, _TOO_FEW, False, waited)
             if not chosen or (old.is_drained and not self._can_solve(chosen)):
                 return self._look_again()
-        if chosen and not (self._endings or self._can_solve(chosen)) and self._fits_once_back():
-            return ReportLoss(self._record, _TOO_FEW, False, waited)  # the cluster is starting
+        is_planned = any(ending.planned for ending in self._endings)
+        if chosen and not (is_planned or self._can_solve(chosen)) and self._fits_once_back():
+            return ReportLoss(self._record, _TOO_FEW, False, waited)
         if self._record.saved:
             return CheckSave(self._record, [worker.node for worker in free])
         return self._propose()
