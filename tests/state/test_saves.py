@@ -249,6 +249,22 @@ def test_a_spread_save_survives_the_loss_of_a_disk(make_rig, spread, lost, memor
     np.testing.assert_equal(loaded, rows)
 
 
+@pytest.mark.parametrize(
+    ("budget", "own", "readers"), [(0, 0, 2), (1 << 30, 0, 5), (0, 1 << 20, 32)]
+)
+def test_the_readers_of_offloaded_arrays_follow_the_budget(
+    make_rig, tmp_path, monkeypatch, budget, own, readers
+):
+    rig, counts, run = make_rig("ab"), [], loading.Loading.run
+    manifest, row = rig.save(rig.new_epoch(), 1), rows_at(1)["x/0"]
+    monkeypatch.setattr(loading.Loading, "run", lambda *a: counts.append(a[-1]) or run(*a))
+    with Pager(tmp_path / "scratch", budget) as pager:
+        loaded = pager.array("x", row.shape, row.dtype, own)
+        rig.new_epoch(pager, memory=0)[0].load(manifest, {"x/0": loaded}, cores=16)
+        np.testing.assert_array_equal(loaded, row)
+    assert counts == [readers]
+
+
 def test_the_packs_of_a_save_all_fit_a_snapshot_of_the_size_of_its_tiles():
     snapshots = Snapshots(4 * 1000)
     first = [snapshots.borrow(8192, 8192 - 1000) for _ in range(4)]

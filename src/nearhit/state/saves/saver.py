@@ -67,6 +67,9 @@ _MOST_PIECES, _LEAST_PIECE_BYTES = 16, 256 << 10
 _READERS = 10
 """Two for each holder of a node's rows, since it is links and disks that they wait for."""
 _READERS_A_CORE = 2
+_BUDGET_A_READER = 20 * 4 * BLOCK_SIZE
+"""A reader of offloaded arrays holds its block, and the pages of those that it fills and writes.
+Beyond one core's, the readers take at most a twentieth of the arrays' memory."""
 _PROMPT_SECONDS = 0.25
 _LOOK_SECONDS = 5.0
 _SETTLING_SECONDS = 1.0
@@ -406,6 +409,8 @@ class Saver:
         readers = _READERS_A_CORE * cores
         if self._snapshots.limit >= _READERS * BLOCK_SIZE:  # that memory is not in use yet
             readers = max(readers, _READERS)
+        if (pager := self._pager) and pager.offloads(targets.values()):
+            readers = min(readers, _READERS_A_CORE + (pager.budget or 0) // _BUDGET_A_READER)
         loading = Loading(self._copies, self._team, self._me.host)
         if missing := loading.run([tiles[name] for name in targets], targets, self._pager, readers):
             raise lost(manifest.iteration, missing)
