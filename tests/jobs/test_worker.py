@@ -1,13 +1,16 @@
 import os
 import subprocess
 import sys
+import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
 
+import numpy as np
 import pytest
 
 from nearhit.jobs.records import Progress
 from nearhit.jobs.worker import disk_wait, standstill
+from nearhit.state.offload import transfers
 from nearhit.team.mesh import Mesh
 
 LEAVER = """
@@ -199,6 +202,29 @@ def compute(*_):
 
 def test_a_solver_that_does_nothing_ends_its_epoch(watch):
     assert not watch(lambda *_: None)
+
+
+@pytest.mark.parametrize("is_moving", [True, False])
+def test_sleep_in_a_transfer_is_a_wait_for_the_disk(watch, monkeypatch, is_moving):
+    """The watch on the disk is to end that epoch, since it names the node."""
+    began, answered, waits = threading.Event(), threading.Event(), disk_wait.DiskWaits()
+
+    def sleep(*_):
+        began.set()
+        answered.wait()
+        return 0
+
+    monkeypatch.setattr(transfers, "direct_or_cached", sleep)
+    monkeypatch.setattr(disk_wait, "_SOLVING", "made up")
+    with ThreadPoolExecutor(1, "made up disk") as pool:
+        pool.submit(transfers.transfer if is_moving else sleep, 0, b"", np.zeros((0, 4)), False)
+        try:
+            began.wait()
+            looks = range(1000 if is_moving else 5)  # the thread has yet to fall asleep
+            assert any(time.sleep(0.01) or waits.stalled(60.0 * n) for n in looks) == is_moving
+            assert watch(lambda *_: None) == is_moving
+        finally:
+            answered.set()
 
 
 def test_a_slow_solver_is_not_stuck_while_it_or_any_peer_works(watch):

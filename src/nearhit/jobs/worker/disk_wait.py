@@ -8,6 +8,7 @@ import threading
 from contextlib import suppress
 from pathlib import Path
 
+from nearhit.state.offload.transfers import waits_for_disk
 from nearhit.waits import NOTHING, Wait, by_thread, threads_by_id
 
 STALL_SECONDS = 60.0
@@ -43,7 +44,7 @@ def _switches_if_waiting(thread: int) -> str | None:
     with suppress(OSError):
         lines = Path(f"/proc/self/task/{thread}/status").read_text(errors="replace").splitlines()
         status = dict(line.partition(":\t")[::2] for line in lines)
-        if status["State"].startswith("D"):
+        if waits_for_disk(thread, status["State"][0]):
             return status.get("voluntary_ctxt_switches")
     return None
 

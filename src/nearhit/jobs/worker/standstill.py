@@ -10,6 +10,7 @@ from pathlib import Path
 
 from nearhit.clock import awake
 from nearhit.jobs.records import Progress
+from nearhit.state.offload.transfers import waits_for_disk
 from nearhit.team.mesh import Mesh
 from nearhit.waits import NOTHING, Wait, by_thread, threads_by_id
 
@@ -74,7 +75,7 @@ class Standstill:
                 if _solves(thread):
                     stat = Path(f"/proc/self/task/{number}/stat").read_bytes()
                     fields = stat.rpartition(b")")[2].split()
-                    states.add(fields[0])
+                    states.add(b"D" if waits_for_disk(number, fields[0].decode()) else fields[0])
                     self._ticks[number] = int(fields[11]) + int(fields[12])
                     self._worked += self._ticks[number] - before.get(number, 0)
         sent, self._sent = self._sent, self._mesh.bytes_sent

@@ -20,13 +20,23 @@ Pieces = np.ndarray
 OFFSET, AT, SIZE, NUMBER = range(4)
 
 _held = threading.local()
+_moving: set[int] = set()
 
 
 def transfer(file: int, buffer: memoryview, pieces: Pieces, write: bool) -> None:
     """Move them, and wait for that. Raises OSError."""
-    moved = direct_or_cached(file, lambda: _move(file, buffer, pieces, write))
+    _moving.add(thread := threading.get_native_id())
+    try:
+        moved = direct_or_cached(file, lambda: _move(file, buffer, pieces, write))
+    finally:
+        _moving.discard(thread)
     if moved != pieces[:, SIZE].sum():
         raise OSError(errno.EIO, "a transfer was cut short")
+
+
+def waits_for_disk(thread: int, state: str) -> bool:
+    """Given its id and state in /proc. The kernel shows a wait for transfers as ordinary sleep."""
+    return state == "D" or (state == "S" and thread in _moving)
 
 
 def _move(file: int, buffer: memoryview, pieces: Pieces, write: bool) -> int:
