@@ -48,6 +48,12 @@ def test_the_sources_of_a_virtual_scan_keep_no_chunks(tmp_path):
     assert int(subprocess.check_output([sys.executable, "-c", READER, path])) < 80 * MB  # of 160
 
 
+def test_the_sources_that_a_virtual_scan_keeps_open_are_declared(tmp_path):
+    path = write_virtual(tmp_path / "s.h5", [np.ones((1, 16, 16), "u2")] * 60)
+    with open_scan(ScanSource(str(path), normalised="transmission", angle_step=1.0)) as scan:
+        assert 60 * 0.6 * MB < scan.decoding_bytes < 60 * MB
+
+
 @pytest.mark.parametrize("part", ["data", "data_white", "data_dark", "virtual"])
 def test_large_chunks_are_declared_wherever_they_are(tmp_path, part):
     made, name = scan_with(), "data" if part == "virtual" else part

@@ -27,6 +27,7 @@ from nearhit.scans.read.hdf5_storage import Storage
 
 _USUAL_ORDER = (0, 1, 2)
 _DECODING = 3  # copies of a chunk: as stored, decoded, and a filter's scratch
+_OPEN_SOURCE = 640 << 10  # HDF5 keeps each file of a virtual dataset open once it has read from it
 
 
 def _declared_order(dataset: h5py.Dataset) -> tuple[int, ...] | None:
@@ -67,6 +68,8 @@ class Hdf5Stack(Stack):
         self.paths = self._storage.paths
         if self._storage.largest_chunk > BATCH_BYTES:
             self.decoding_bytes = _DECODING * self._storage.largest_chunk
+        if (sources := dataset.is_virtual * len(set(self.paths)) * _OPEN_SOURCE) > BATCH_BYTES:
+            self.decoding_bytes += sources
         self.dtype = (
             np.dtype("c8") if dataset.dtype.kind == "c" else dataset.dtype.newbyteorder("=")
         )
