@@ -50,7 +50,8 @@ IN_THE_LIMITS = {
         cache/test_separate_solves
         cache/test_stepping_aside cache/test_tiny_calls
         lamino/test_shades recon/command/test_stalled_thread
-        recon/recovery/test_stop_signal recon/room/test_planned_buffers recon/room/test_stragglers
+        recon/recovery/test_stop_signal recon/room/test_open_limits
+        recon/room/test_planned_buffers recon/room/test_stragglers
         recon/volumes/test_cached_jobs recon/volumes/test_off_centre
     """,
 }
