@@ -164,11 +164,13 @@ def test_the_cache_spares_the_bus_of_several_cards(stand_in):
         if engine.iteration == 4:  # they are whole
             stand_in.counts.clear()
 
-    def moved(**changes):
-        solve(nodes=2, iterations=80, each=forget_the_first, **changes)
+    def moved(iterations=80, **changes):
+        solve(nodes=2, iterations=iterations, each=forget_the_first, **changes)
         return stand_in.counts["up"] + stand_in.counts["down"]
 
     assert moved() < 0.6 * moved(tolerance=None)
+    # No code holds the peaks of so short a solve, so its planes travel whole, as on a CPU.
+    assert moved(14, case=USUAL) == pytest.approx(moved(14, case=USUAL, tolerance=None), rel=0.1)
 
 
 @pytest.mark.parametrize(
@@ -230,6 +232,17 @@ def test_no_step_that_builds_on_a_damaged_entry_returns(nodes, entry, what, harm
 
     with pytest.raises(Damaged, match=what):
         solve(nodes=nodes, each=damage, iterations=80)
+
+
+def test_a_short_solve_owes_nothing_that_swapped_rows_could_damage():
+    def look(engine):
+        if engine.iteration == 5:
+            owed = engine.solves[0].passes.route._owed.take(0)[0]
+            seen.append(to_host(engine.backend.node.card, owed).any())
+
+    seen = []
+    solve(nodes=2, each=look)
+    assert seen == [False, False]
 
 
 def test_a_step_that_must_be_measured_is_the_cpus():

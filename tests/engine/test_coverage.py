@@ -59,7 +59,7 @@ ROUNDED = {
         {"tilt": 5, "wide": True, "outline": 96},
         {"sample_width": 96, "beam": "steady"},
     ),
-    "noisy": Job(scan("chip", dose=120), {"tv_strength": 0.1}),
+    "noisy": Job(scan("chip", dose=3000), {"noise_times_range": 0.2}),
     "fewest views, noise and no floor": Job(
         scan("matrix", dose=5e3, angles=40),
         {"tv_strength_without_floor": 0.02},
@@ -70,7 +70,7 @@ ROUNDED = {
         {"tv_weights": 0.3, "nonnegative": False},
         {"tv_weight": 0.3, "allow_negative": True},
     ),
-    "grains in air": Job(scan("grains", dose=3e4), {"hidden": 0.002}),
+    "grains in air": Job(scan("grains", dose=3e4), {"hidden": 0.002, "filled": 0.015}),
     "offset": Job(scan("tissue", 64, axis=0.28, width=1.2), {"offset_scan": True}),
     "part of a turn": Job(scan("matrix", 96, axis=0.35, width=0.6, arc=180), {"far_side": True}),
     "short, rolled, off the middle": Job(
@@ -171,8 +171,8 @@ def test_no_span_reaches_further_from_the_usual_job_than_a_tested_one(spans, job
             np.max(at_home[name]),
             *(j.reaches[name] for j in jobs.values() if name in j.reaches),
         ]
-        assert most <= 1.02 * max(reached) or name == "views_per_column", name
-        is_least_harmless = name.startswith(("range", "tv_strength")) or least in (0, 1)
+        assert most <= 1.02 * max(reached) or name in ("views_per_column", "filled"), name
+        is_least_harmless = name.startswith(("range", "tv_strength", "noise")) or least in (0, 1)
         assert least >= 0.95 * min(reached) or is_least_harmless, name
 
 
@@ -203,11 +203,11 @@ def test_a_value_on_neither_side_is_not_covered():
 def test_every_option_of_recon_is_known_to_the_rule_or_leaves_the_iterations_alone():
     seen_in_the_problem = """
         lamino_angle reconstruction_type rotation_axis rotation_axis_roll slices thickness
-        sample_width lamino_start_row lamino_end_row approximate_region iterations tv_weight
-        weighting allow_negative detector_blur cache no_cache tolerance
+        sample_width lamino_start_row lamino_end_row region approximate_region iterations
+        tv_weight weighting allow_negative detector_blur cache no_cache tolerance
     """
     elsewhere = """
-        out region no_checks save_format dtype compress out_on_nodes overwrite device nodes cluster
+        out no_checks save_format dtype compress out_on_nodes overwrite device nodes cluster
         priority memory cache_memory save_every copies work_dir interface report restart
     """
     tested = {name for job in ROUNDED.values() for name in job.options}
@@ -231,6 +231,8 @@ def test_every_option_of_recon_is_known_to_the_rule_or_leaves_the_iterations_alo
         ({"angles": tuple(np.arange(200) * np.pi / 300)}, {}),
         ({}, {"sharpest": 6.0}),
         ({}, {"hidden": 0.001}),
+        ({"noise": 0.02}, {"faintest": 0.08}),
+        ({}, {"hidden": 1e-6, "mean": 0.02}),
         ({}, {"hidden": 1e-9, "mean": 0.0}),
         ({}, {"faintest": 0.0, "densest": 0.0}),
     ],
@@ -261,7 +263,7 @@ def test_a_job_that_moves_to_one_machine_gets_no_half_floats_beyond_their_spans(
     assert payoff.choose_form(usual(**changes), EVEN, Form.INCREMENTS) is Form.EXACT
 
 
-def test_an_approximate_region_is_exact_and_so_is_a_gpu_on_one_machine():
-    assert payoff.choose_form(usual(), EVEN, Form.LEDGERS, is_approximate=True) is Form.EXACT
+def test_a_region_is_exact_and_so_is_a_gpu_on_one_machine():
+    assert payoff.choose_form(usual(), EVEN, Form.LEDGERS, is_region=True) is Form.EXACT
     assert payoff.choose_form(usual(), EVEN, Form.INCREMENTS, "cuda") is Form.EXACT
     assert payoff.choose_form(usual(), EVEN, Form.LEDGERS, "cuda") is Form.LEDGERS

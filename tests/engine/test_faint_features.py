@@ -129,7 +129,7 @@ def test_no_plane_rests_under_weak_tv(tv, may_hit):
 def test_a_very_noisy_scan_is_solved_exactly_since_its_default_tv_is_strong(monkeypatch):
     monkeypatch.delenv(ALWAYS_CACHE_VARIABLE)
     trial = Trial(Case("tissue", 48, slices=24, iterations=1))
-    for share, is_cached in (0.05, True), (0.6, False):
+    for share, is_cached in (0.02, True), (0.06, False), (0.6, False):
         survey = replace(trial.survey, noise=share * trial.survey.peak)
         assert (choose_form(trial.problem(), survey, Form.LEDGERS) is Form.LEDGERS) == is_cached
 

@@ -119,6 +119,12 @@ def test_the_smooth_noise_that_a_phase_filter_leaves_in_air_makes_no_gaps():
     assert not shades.hidden and shades.faintest > 0.05 * shades.densest
 
 
+def test_around_a_smaller_body_that_noise_may_hide_another():
+    weak = views(photons=1e4) + 0.012 * (np.hypot(X / 60, Y / 30) < 1)
+    shades = measure_shades(gaussian_filter(weak, (0, 4, 4)))
+    assert shades.hidden > 0.002 * shades.mean
+
+
 def test_a_body_that_the_noise_hides_between_markers_is_not_ruled_out():
     assert measure_shades(views(3e-4, 20, 1e3)).hidden > 1.5e-4
     assert measure_shades(views(0, 20, 1e6)).hidden < 3e-5

@@ -173,7 +173,7 @@ def plan(
         geometry, (DEFAULT_TV_WEIGHT,), _USUAL_ITERATIONS, True, tolerance, mode == "auto"
     )
     even, zoom = Survey(None, 0, 1, shades=Shades(1, 1)), zoomed and plan_zoom(geometry, zoomed)
-    needs = plan_for(middle, form := choose_form(usual, even, fastest, device, bool(zoom)))[1]
+    needs = plan_for(middle, form := choose_form(usual, even, fastest, device, bool(part)))[1]
     # `recon` may find the axis at the edge, and solve twice the width. A roll takes a small solve.
     axes = (width / 2, 0.0) if axis is None else (axis,)
     least = max(plan_for(each, form, rotation_axis_roll is None)[1].least_memory for each in axes)

@@ -27,18 +27,18 @@ def choose_form(
     survey: Survey,
     fastest: Form,
     device: str = "cpu",
-    is_approximate: bool = False,
+    is_region: bool = False,
 ) -> Form:
     """The `fastest` form is the one that the team's links and memory call for.
 
     A cache that the user asks for stays on where it doesn't pay, but not where it isn't covered.
-    A problem `is_approximate` if it is a region's, whose surroundings are solved coarsely.
+    A problem `is_region` if only a part of its grid is written, which may be far lighter.
     """
     if problem.tolerance is None or problem.direct:
         return Form.EXACT
     if os.environ.get(ALWAYS_CACHE_VARIABLE):
         return Form.LEDGERS
-    g, values = problem.geometry, values_of(problem, survey, is_approximate)
+    g, values = problem.geometry, values_of(problem, survey, is_region)
     if first_outside(ROUNDING, values):
         return Form.EXACT
     if not problem.cache_must_pay:

@@ -75,6 +75,7 @@ def test_an_untilted_job_is_solved_exactly_even_over_sockets(memory, tmp_path):
         {"weighting": 0.25, "cache": "on"},
         {"tv_weight": 0, "cache": "on"},
         {"detector_blur": 1, "cache": "on"},
+        {"region": "100:200,100:200", "cache": "on"},
     ],
     ids=str,
 )
@@ -119,7 +120,7 @@ def test_such_a_volume_is_labelled_as_exact(name, tmp_path):
 
 @pytest.mark.parametrize(
     ("scan", "memory"),
-    [({}, None), ({"dose": 100}, None), ({"bright": 5, "dose": 1e6}, "1G")],
+    [({}, None), ({"dose": 5000}, None), ({"bright": 5, "dose": 1e6}, "1G")],
     ids=["usual", "noisy", "light markers over sockets"],
 )
 def test_other_jobs_keep_the_cache(scan, memory, tmp_path, monkeypatch):
@@ -128,6 +129,15 @@ def test_other_jobs_keep_the_cache(scan, memory, tmp_path, monkeypatch):
     write(tmp_path, 320, **scan)
     run = solve(tmp_path, memory=memory, slices=32)
     assert run.cache and run.lookups and not says_so(run)
+
+
+@pytest.mark.parametrize(
+    "scan", [{"dose": 100}, {"angles": 32}, {"dose": 100, "angles": 32}], ids=str
+)
+def test_a_scan_of_few_photons_or_views_is_solved_exactly(scan, tmp_path):
+    write(tmp_path, 320, **scan)
+    run = solve(tmp_path, slices=32, iterations=2, cache="on")
+    assert not run.cache and any("could change faint" in notice for notice in run.notices)
 
 
 @pytest.mark.parametrize("cache", ["auto", "on"])

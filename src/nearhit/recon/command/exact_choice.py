@@ -29,7 +29,7 @@ def notices(spec: JobSpec, options: Options) -> list[str]:
     is_exact = spec.problem.tolerance is None and not spec.problem.direct
     if not is_exact or options.no_cache or spec.iterates_again:
         return []
-    values = values_of(spec.problem, spec.survey, bool(PreparedJob.expected(spec).zoom))
+    values = values_of(spec.problem, spec.survey, bool(spec.request.region))
     if span := first_outside(ROUNDING, values):
         return [
             f"the cache could change faint features {span.others}, so this job is solved exactly"

@@ -65,7 +65,8 @@ def form_of(prepared: PreparedJob, team: list[Member], device: str = "cpu") -> F
     if team and problem.cache_must_pay and not has_slow_links(team):
         limit, node = memory_left(team, team)
         fastest = form_on_one_machine(partial(_needs_on, prepared, team), limit, bool(node.memory))
-    return choose_form(problem, prepared.spec.survey, fastest, device, bool(prepared.zoom))
+    spec = prepared.spec
+    return choose_form(problem, spec.survey, fastest, device, bool(spec.request.region))
 
 
 def has_slow_links(team: list[Member]) -> bool:
