@@ -8,6 +8,7 @@ import numpy as np
 
 from nearhit.checks.screening import air, covered, named_air, rims
 from nearhit.checks.screening.air import AIR, Air, Trend
+from nearhit.checks.screening.clear_pixels import attenuation_of_air
 from nearhit.checks.screening.reference_judge import FlatBeam, ReferenceJudge
 from nearhit.checks.screening.seen_frames import MOST_ATTENUATION
 from nearhit.errors import NearhitError
@@ -19,7 +20,9 @@ from nearhit.scans.scan import Scan
 _BESIDE = 0.02  # of the scan: a projection this near to the flats had their beam
 _LEAST_BRIGHTER = 0.0025  # in attenuation: air that is brighter than the flats throughout
 _SURE = 3  # times the air's noise, or its usual step from view to view
+_LEVELS_APART = 1.5  # times the change that matters, since either measure has its own error
 _MOMENTS = 8  # parts of the scan, in each of which air must show the beam through its noise
+_WEAKEST_BEAM = 0.1  # in attenuation: a darker shade over the whole view is taken for a plate
 _DARKEST_AIR = 0.05  # in attenuation: a named part that is darker may be a plate under any beam
 
 
@@ -73,8 +76,36 @@ class BeamJudge(ReferenceJudge):
                 course = np.interp(
                     scan.numbers, scan.numbers[at], added - (0 if is_brighter else offset or 0)
                 )
-                self._follow("the air beside the sample", self._steady * np.exp(-course))
+                strengths = self._steady * np.exp(-course)
+                if self._checks and not scan.source.beam:
+                    self._check_level(strengths, 2 * least)
+                self._follow("the air beside the sample", strengths)
             return
+
+    def _in_clear_pixels(self, strengths: np.ndarray) -> float:
+        """The attenuation outside the sample's outline, under this beam."""
+        known = Corrections(
+            tuple(each for each in self._left_out if each.kind != "projection"),
+            tuple(strengths.tolist()),
+            self._pixels.gap_values,
+            dark_light=self._dark_light,
+            dead=self._pixels.dead,
+        )
+        at = np.flatnonzero(self._seen)[self._sound()]
+        with suppress(NearhitError):  # a frame that can't be prepared is named later
+            return attenuation_of_air(self._scan.with_corrections(known), at[self._chosen[at]])
+        return 0.0
+
+    def _check_level(self, strengths: np.ndarray, matters: float) -> None:
+        """Asks if the pixels outside the sample's outline contradict the patches' level."""
+        left = abs(self._in_clear_pixels(strengths))
+        if left > _LEVELS_APART * matters:
+            ask(
+                f"the beam of {self._scan.source.path} differs from the flats', and two measures "
+                f"of its air are {left:.2%} apart, which matters beside this sample",
+                Answer({"air": "X0:X1"}, "with columns that the sample never enters"),
+                Answer({"beam": "changing"}, "to go by the clearest patches, which is less exact"),
+            )
 
     def _offset_beside_the_flats(
         self, found: Air, at: np.ndarray, flat_beams: list[FlatBeam], mean: float
@@ -211,6 +242,8 @@ class BeamJudge(ReferenceJudge):
                 Answer({"flat_file_name": "FILE"}, "with the right flats"),
                 Answer({"beam": "steady"}, "to take their mean"),
             )
+        if self._checks and change <= least and not self._range_differs:
+            self._ask_about_an_even_shade(attenuation, least)
         if change <= least or (self._range_differs and self._checks):
             return False
         with suppress(NearhitError):  # a frame that can't be prepared is named later
@@ -223,6 +256,23 @@ class BeamJudge(ReferenceJudge):
             else:
                 self._notes.append(f"{seen}, which was left in; --beam changing takes it out")
         return False
+
+    def _ask_about_an_even_shade(self, attenuation: np.ndarray, least: float) -> None:
+        """Still, light patches are air under a weaker beam, or a thin sheet around the sample."""
+        angles = self._scan.angles[self._seen][self._sound()]
+        found = air.candidates(attenuation, angles, self._patches.places(self._counted()))
+        shade = min((each.attenuation.mean() for each, _ in found if not each.changes), default=0)
+        if not max(least, AIR) < shade < _WEAKEST_BEAM:
+            return
+        # Still patches may also hold a part of a round sample, with true air beside it.
+        if abs(self._in_clear_pixels(self._beam) - shade) < AIR / 2:
+            ask(
+                f"the clearest parts of {self._scan.source.path} are {-np.expm1(-shade):.1%} "
+                "darker than the flats in every projection, and nothing shows whether that is the "
+                "beam or the sample",
+                Answer({"beam": "steady"}, "if a sheet or a plate fills the view"),
+                Answer({"air": "X0:X1", "beam": "changing"}, "if these columns are air"),
+            )
 
     def _ask_about_the_beam(self, seen: str) -> None:
         ask(
