@@ -37,8 +37,8 @@ Both untilted scans had dropped their debts, which we first blamed. But without 
 
 ## What was rejected
 
-**The range from the solve.** Errors follow the densest voxel and the promise follows the 99th percentile, so we expected their ratio to predict the harm. It didn't. Streaks raise the percentile, so the ratio hardly passed 170 at 256 pixels, and solves with ratios from 100 to 320 foresaw 1 to 6%.
-It would also come too late, since the set-up is rounded before the first iteration. The allowance already follows the solve's own percentile.
+**The range from the solve.** Errors follow the densest voxel and the promise follows the 99th percentile, so we expected their ratio to predict the harm. Among pins and grains it didn't. Streaks raise the percentile, so the ratio hardly passed 170 at 256 pixels, and solves with ratios from 100 to 320 foresaw 1 to 6%.
+A later test found [samples that it would have caught](../../bugs/reuse/noise-and-range-together.md), with ratios of 190 to 3,000, and so added three spans. But it would come too late, since the set-up is rounded before the first iteration. The allowance already follows the solve's own percentile.
 
 **Every sample with gaps exact.** No scan rules out a body altogether, so that would take the cache from all grains. A limit of 0.003% of the densest shade would still take it from grains under 50,000 photons.
 The limit is 0.2% of the mean shade. Ordinary grains have 0.05 to 0.15% at 10,000 photons, and sparse markers far more. A bundle of wires has as little as grains, and is caught by its merged shadow.
@@ -49,7 +49,7 @@ The limit is 0.2% of the mean shade. Ordinary grains have 0.05 to 0.15% at 10,00
 
 | Newly exact | Time |
 |---|---|
-| `--detector-blur`, a `--weighting` over 0.5, a TV weight of 0.1 to 0.3, over 200 iterations, `--approximate-region`, few views, arcs under half a turn, noisy scans without the floor, `--cache on` under 5° of tilt, sparse markers, wire bundles, and grains under about 6,000 photons | Eight times the bytes between machines, which made the main job 3.6 times as long. On one machine, 1.15 times |
+| `--detector-blur`, a `--weighting` over 0.5, a TV weight of 0.1 to 0.3, over 200 iterations, any `--region`, noisy uneven samples, tiny ones, few views, arcs under half a turn, noisy scans without the floor, `--cache on` under 5° of tilt, sparse markers, wire bundles, and grains under about 6,000 photons | Eight times the bytes between machines, which made the main job 3.6 times as long. On one machine, 1.15 times |
 | On one machine only: fewer views than half the columns, `--allow-negative`, a tilt under 10°, over 120 iterations, a range of 12 to 14, and grains or a small sample in air | 1.15 times |
 
 Simulated chips of 256 to 2,048 columns have ranges of 8.6 to 9.5, tissue 6 to 7.5, and wide sheets 4 to 6. They keep the cache everywhere. Particles, at 12 to 14, and ordinary grains keep it between machines.
