@@ -174,7 +174,8 @@ def test_a_restart_goes_back_to_the_start(monkeypatch, tallies):
     assert tallies[-1].discarded and distance(volume, end) < 0.02
 
 
-def test_the_search_for_a_weight_keeps_to_the_memory_too():
+def test_the_search_for_a_weight_keeps_to_the_memory_too(monkeypatch):
+    monkeypatch.setattr("nearhit.arrays.solving.machine_cores", lambda: 3)  # each takes scratch
     g = nearhit.Geometry(np.arange(0, 360, 15), 0, (200, 120), 200)
     frames = np.zeros(g.frames_shape, np.float32)
     frames[:, :, 40:80] = 1
