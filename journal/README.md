@@ -47,7 +47,7 @@ the `release` that first held the entry and, if something has taken its place, `
 
 | Topic | Entries |
 | --- | --- |
-| [Bugs of reuse in `recon`](bugs/reuse/README.md) | 33 |
+| [Bugs of reuse in `recon`](bugs/reuse/README.md) | 34 |
 | [Bugs of the cache in users' solvers](bugs/own-solver/README.md) | 106 |
 | [Bugs of the cache across nodes](bugs/cache-sharing/README.md) | 28 |
 | [Bugs of saves and offloaded state](bugs/saves/README.md) | 66 |

@@ -20,6 +20,7 @@
 | [long-or-blurred-solves-moved-faint-features](long-or-blurred-solves-moved-faint-features.md) | Cached solves under a blur, of many hundreds of iterations, or of few views changed faint features by up to 43% | 0.7.0 | fixed |
 | [markers-showed-too-late](markers-showed-too-late.md) | Beside many dense markers, `recon` changed unresolved features by 12%, and without a tilt by far more | 0.3.0 | Replaced: Its fix, by [one-rule](../../decisions/reuse/one-rule.md) |
 | [merged-shadows-passed-for-a-body](merged-shadows-passed-for-a-body.md) | A bundle of wires cast one solid shadow, which hid the light plate around it from the survey, and blocks diluted tiny grains | 0.7.0 | fixed |
+| [noise-and-range-together](noise-and-range-together.md) | A noisy metal layer, a light region and a tiny sample all passed the first allow-list, and lost faint features by 13 to 47% | 0.7.0 | fixed |
 | [plain-blocks-in-air-get-no-hits](plain-blocks-in-air-get-no-hits.md) | Open. A bounded FISTA on plain blocks in air gets no hits, where it once got 40 to 53% | 0.5.0 | fixed |
 | [short-solves-move-features-under-the-noise](short-solves-move-features-under-the-noise.md) | Short cached solves moved features under the noise by up to 83%, so their default tolerance and their limits fall with the length | 0.4.0 | fixed |
 | [slight-tilts-moved-faint-features](slight-tilts-moved-faint-features.md) | At tilts of 5 to 9°, or without TV, hits changed features of 300 millionths by up to 29% | 0.5.0 | fixed |

@@ -52,7 +52,7 @@ class StoredJob(NamedTuple):
     def suits_any_cache(self) -> bool:
         """Whether this release would allow it every form of the cache."""
         problem = replace(self.prepared.problem, iterations=self.length)
-        values = values_of(problem, self.spec.survey, bool(self.prepared.zoom))
+        values = values_of(problem, self.spec.survey, bool(self.spec.request.region))
         return self.is_measured_anew and not first_outside(HALF_FLOATS, values)
 
     def field(self, path: str) -> Any:
