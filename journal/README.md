@@ -50,10 +50,10 @@ the `release` that first held the entry and, if something has taken its place, `
 | [Bugs of reuse in `recon`](bugs/reuse/README.md) | 34 |
 | [Bugs of the cache in users' solvers](bugs/own-solver/README.md) | 106 |
 | [Bugs of the cache across nodes](bugs/cache-sharing/README.md) | 28 |
-| [Bugs of saves and offloaded state](bugs/saves/README.md) | 66 |
-| [Bugs of clusters and their teams](bugs/cluster/README.md) | 65 |
+| [Bugs of saves and offloaded state](bugs/saves/README.md) | 67 |
+| [Bugs of clusters and their teams](bugs/cluster/README.md) | 68 |
 | [Bugs of commands, batches and outputs](bugs/commands/README.md) | 96 |
-| [Bugs of reading files](bugs/files/README.md) | 35 |
+| [Bugs of reading files](bugs/files/README.md) | 36 |
 | [Bugs of screening and correcting frames](bugs/screening/README.md) | 70 |
 | [Bugs of finding and checking the geometry](bugs/geometry/README.md) | 37 |
 | [Bugs of the solver and its memory](bugs/solver/README.md) | 43 |
@@ -69,6 +69,7 @@ the `release` that first held the entry and, if something has taken its place, `
 | [a-restart-stopped-a-supposed-fixed-step-solver](bugs/own-solver/a-restart-stopped-a-supposed-fixed-step-solver.md) | A hit made a FISTA that was declared "fixed-step" restart, and the short step met its stopping rule |
 | [a-sum-of-operators-burst](bugs/own-solver/a-sum-of-operators-burst.md) | A solver that adds up several `linear`s for one chunk ended 1.7% off, since each judged its lives by its own norm |
 | [sound-solvers-were-said-to-swing](bugs/own-solver/sound-solvers-were-said-to-swing.md) | A second FISTA, a large first guess or a heavy ball ended in the error for swinging, although on course |
+| [the-queue-miscounts-memory-between-jobs](bugs/cluster/the-queue-miscounts-memory-between-jobs.md) | Waiting workers and recoveries can take memory that another job holds |
 | [a-pin-at-the-scans-end-cost-views](bugs/screening/a-pin-at-the-scans-end-cost-views.md) | Screening left out sound views in which a dense pin was at the frame's side, and filled a level foil as a gap |
 | [a-small-obstruction-was-solved-as-sample](bugs/screening/a-small-obstruction-was-solved-as-sample.md) | Something that covered a few percent of the frame for some views was solved as sample |
 | [declared-fringes-passed-in-silence](bugs/screening/declared-fringes-passed-in-silence.md) | Phase fringes spoilt a volume in silence, though the file declared the distance that makes them |

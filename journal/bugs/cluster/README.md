@@ -12,6 +12,7 @@
 | [a-job-lost-its-priority](a-job-lost-its-priority.md) | A job that had been sent back or had failed lost its priority, and an aged job blocked high ones | 0.7.0 | fixed |
 | [a-login-never-rejoined-a-restored-etcd](a-login-never-rejoined-a-restored-etcd.md) | With a login, no node rejoined an etcd that was restored from a backup | 0.3.0 | Replaced: Its login after each timeout, by [a-stall-started-a-storm-of-logins](a-stall-started-a-storm-of-logins.md) |
 | [a-lone-worker-did-not-wait](a-lone-worker-did-not-wait.md) | The first whole fault campaign found a lone worker that went on without a healthy node; a minority now waits for one whose worker answers | 0.4.0 | fixed |
+| [a-loss-failed-a-job-at-its-least-memory](a-loss-failed-a-job-at-its-least-memory.md) | A job that a loss left short of memory failed, and now waits for the node | 0.7.0 | fixed |
 | [a-lost-registry-skipped-the-floors-check](a-lost-registry-skipped-the-floors-check.md) | After a lost registry the floor's check was skipped, and with etcd down its refusal never came | 0.3.0 | fixed |
 | [a-node-never-rejoined-a-restored-registry](a-node-never-rejoined-a-restored-registry.md) | A node never rejoined a registry that was restored from a backup | 0.3.0 | fixed |
 | [a-node-that-doubled-iterations-was-kept](a-node-that-doubled-iterations-was-kept.md) | A node that doubled every iteration stayed in the team, though it is promised to go within a few | 0.5.0 | fixed |
@@ -60,8 +61,10 @@
 | [one-users-umask-stopped-a-shared-cluster](one-users-umask-stopped-a-shared-cluster.md) | On a cluster that several accounts share, one user's umask stopped all jobs, and a closed folder failed one | 0.7.0 | fixed |
 | [one-wrong-secret-ruined-a-new-cluster](one-wrong-secret-ruined-a-new-cluster.md) | One wrong secret among nodes that started together ruined a new etcd cluster for good | 0.3.0 | fixed |
 | [repeated-damage-stopped-a-job](repeated-damage-stopped-a-job.md) | Repeated damage to offloaded state stopped some jobs and not others, and named no node | 0.4.0 | fixed |
+| [stalled-transfers-were-not-named](stalled-transfers-were-not-named.md) | The watch for stalled disks missed the transfers of offloaded state | 0.7.0 | fixed |
 | [the-command-listened-on-loopback](the-command-listened-on-loopback.md) | The command faces a node on another machine, or goes by its own node's name | 0.5.0 | fixed |
 | [the-portable-wheel-aborts-on-python-3-11](the-portable-wheel-aborts-on-python-3-11.md) | Native functions built with Python 3.12's headers returned `True` and `None` without counting the reference. | 0.5.0 | fixed |
+| [the-queue-miscounts-memory-between-jobs](the-queue-miscounts-memory-between-jobs.md) | Waiting workers and recoveries can take memory that another job holds | 0.7.0 | open |
 | [the-registry-gave-a-short-secret-away](the-registry-gave-a-short-secret-away.md) | The registry's checksums and the data folders' names use the stretched secret | 0.5.0 | fixed |
 | [the-slurm-example-ended-with-a-machine](the-slurm-example-ended-with-a-machine.md) | With `examples/slurm.sh`, Slurm cancelled the whole job when one machine crashed | 0.3.0 | fixed |
 | [three-waits-had-no-deadline](three-waits-had-no-deadline.md) | A lock, a team that had stopped for a save, and lost races for the registry could wait for ever | 0.3.0 | fixed |

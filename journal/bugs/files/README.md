@@ -22,6 +22,7 @@
 | [new-checks-refused-sound-files](new-checks-refused-sound-files.md) | The new checks of holes, angle tables and unwritten angles refused some sound files | 0.3.0 | fixed |
 | [oblong-pixels](oblong-pixels.md) | Pixels that were declared oblong were recorded as cubes | 0.3.0 | fixed |
 | [odd-tiff-names-were-stopped](odd-tiff-names-were-stopped.md) | Sound TIFF scans, numbered in blocks or named with a temperature or a time, were refused with `--angle-step` | 0.3.0 | fixed |
+| [open-sources-were-not-planned](open-sources-were-not-planned.md) | The plan left out the open files of a virtual dataset | 0.7.0 | fixed |
 | [orientation-of-references-ignored](orientation-of-references-ignored.md) | Flats were applied mirrored or transposed, against what they declared | 0.5.0 | fixed |
 | [pixel-size-of-the-camera](pixel-size-of-the-camera.md) | A sample's pixel size in an unlisted unit was replaced by the camera's | 0.3.0 | fixed |
 | [projections-that-arrived-late-were-never-used](projections-that-arrived-late-were-never-used.md) | The projections that a large scan's job leaves out count in its content | 0.5.0 | fixed |

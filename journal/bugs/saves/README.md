@@ -48,6 +48,7 @@
 | [full-registry-leaks-saves](full-registry-leaks-saves.md) | A job that finished while etcd was full left its saves on the disks for good | 0.3.0 | fixed |
 | [futile-recoveries-were-miscounted](futile-recoveries-were-miscounted.md) | After any earlier recovery, 25 recoveries from one save did not stop the job | 0.3.0 | fixed |
 | [links-between-other-nodes-counted-as-saved](links-between-other-nodes-counted-as-saved.md) | Files are shared only if the whole team has one device, and the leader looks for links in every folder | 0.5.0 | fixed |
+| [loading-passed-the-memory-limit](loading-passed-the-memory-limit.md) | Readers of a save took an offloaded job past --memory, so they now follow its budget | 0.7.0 | fixed |
 | [lost-copies-are-restored-onto-a-slow-disk](lost-copies-are-restored-onto-a-slow-disk.md) | After a node is lost, its copies can be restored onto a disk that the job has found slow, and saves wait for that | 0.6.0 | fixed |
 | [lost-record-deletes-saves](lost-record-deletes-saves.md) | A restored or missing registry made nodes and commands delete saves | 0.3.0 | fixed |
 | [offloaded-state-had-no-checksums](offloaded-state-had-no-checksums.md) | A bit that flipped in offloaded state was computed on, and saved with a good checksum | 0.3.0 | fixed |

@@ -200,10 +200,6 @@ class Pager:
             with self.using(views_of(item), upcoming):
                 yield item
 
-    def offloads(self, views: Iterable[np.ndarray]) -> bool:
-        """Whether any part of them lies on disk."""
-        return bool(self._spans(views))
-
     def set_aside(self, owner: object, most: int) -> int:
         """So many bytes of the budget, or what is left of it, for as long as the `owner` lives."""
         with self._lock:

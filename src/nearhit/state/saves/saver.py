@@ -409,7 +409,7 @@ class Saver:
         readers = _READERS_A_CORE * cores
         if self._snapshots.limit >= _READERS * BLOCK_SIZE:  # that memory is not in use yet
             readers = max(readers, _READERS)
-        if (pager := self._pager) and pager.offloads(targets.values()):
+        if (pager := self._pager) and any(map(pager.is_offloaded, targets.values())):
             readers = min(readers, _READERS_A_CORE + (pager.budget or 0) // _BUDGET_A_READER)
         loading = Loading(self._copies, self._team, self._me.host)
         if missing := loading.run([tiles[name] for name in targets], targets, self._pager, readers):
