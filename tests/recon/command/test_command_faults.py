@@ -49,16 +49,18 @@ def kill_a_worker(cluster, job):
 
 
 @pytest.mark.parametrize("replace", [shutil.copyfile, os.replace])
-def test_a_scan_that_was_overwritten_is_not_read_again(cluster, scans, tmp_path, replace):
+def test_a_scan_that_was_overwritten_is_not_read_again(cluster, scans, tmp_path, gate, replace):
+    """The job is held before its first save."""
     done = []
 
     def overwrite(progress):
-        if progress.iteration and not done:
+        if progress.state == "solving" and not done:
             done.append(replace(scans[1], scans[0]))
             kill_a_worker(cluster, progress.id)
+            gate.open()
 
     options = {"iterations": 10_000, "save_every": 10_000, "progress": overwrite}
-    with pytest.raises(NearhitError, match=r"scan\.h5 has changed"):
+    with gate.shut(1), pytest.raises(NearhitError, match=r"scan\.h5 has changed"):
         solve(cluster, scans[0], tmp_path / "v.h5", **options)
     assert not list(tmp_path.glob("*v.h5*"))
 
