@@ -50,7 +50,7 @@ the `release` that first held the entry and, if something has taken its place, `
 | [Bugs of reuse in `recon`](bugs/reuse/README.md) | 34 |
 | [Bugs of the cache in users' solvers](bugs/own-solver/README.md) | 106 |
 | [Bugs of the cache across nodes](bugs/cache-sharing/README.md) | 28 |
-| [Bugs of saves and offloaded state](bugs/saves/README.md) | 67 |
+| [Bugs of saves and offloaded state](bugs/saves/README.md) | 68 |
 | [Bugs of clusters and their teams](bugs/cluster/README.md) | 68 |
 | [Bugs of commands, batches and outputs](bugs/commands/README.md) | 96 |
 | [Bugs of reading files](bugs/files/README.md) | 36 |
@@ -58,7 +58,7 @@ the `release` that first held the entry and, if something has taken its place, `
 | [Bugs of finding and checking the geometry](bugs/geometry/README.md) | 37 |
 | [Bugs of the solver and its memory](bugs/solver/README.md) | 43 |
 | [Bugs of upgrades](bugs/upgrades/README.md) | 21 |
-| [Bugs of the tests](bugs/tests/README.md) | 14 |
+| [Bugs of the tests](bugs/tests/README.md) | 15 |
 
 ## Open bugs
 

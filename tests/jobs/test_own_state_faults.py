@@ -22,6 +22,7 @@ from nearhit.jobs.own.kind import job_id
 from nearhit.jobs.queue import endings
 from nearhit.state.ledger import Ledger, list_jobs
 from nearhit.state.saves.own_disk import OwnDisk
+from tests.cluster.rig import eventually
 from tests.jobs.own_solver import check, launch, stirring
 from tests.state.rig import Rig, back_up
 
@@ -372,5 +373,25 @@ def test_a_write_that_was_given_up_keeps_no_memory():
             disk.keep(Staged(), None)
         disk.settle()
         assert held[0]() is None
+    finally:
+        gc.enable()
+
+
+@pytest.mark.parametrize("waits", [False, True])
+def test_a_closed_state_keeps_no_array_for_the_collector(cluster, waits):
+    def solve():
+        with nearhit.open_state(cluster, job="j", geometry={}) as state:
+            x = state.array("x", (64, 1 << 14), "f4")
+            for iteration in range(state.resume(), 3):
+                state.save(iteration + 1)
+            if waits:
+                state.wait()
+            state.finish()
+        return weakref.ref(x.base)
+
+    gc.disable()
+    try:
+        held = solve()
+        assert eventually(lambda: held() is None, 20)
     finally:
         gc.enable()

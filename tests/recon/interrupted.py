@@ -18,3 +18,8 @@ def first_save(folder):
 def finish(process):
     output, _ = process.communicate(timeout=200)
     assert process.returncode == 0, output
+
+
+def first_save_of_the_state(folder):
+    """The data term's comes before it."""
+    return wait_for(lambda: (record := record_in(folder)) and record.saved_iteration, "a save")

@@ -3,6 +3,7 @@
 | Entry | Summary | Release | Status |
 | --- | --- | --- | --- |
 | [a-cached-page-was-not-verified](a-cached-page-was-not-verified.md) | Damage to offloaded state was accepted if another reader had brought its page into the page cache | 0.4.0 | fixed |
+| [a-callback-kept-closed-states-arrays](a-callback-kept-closed-states-arrays.md) | A callback kept a closed state's arrays until the collector ran | 0.7.0 | fixed |
 | [a-cloned-data-folder-hid-its-twin](a-cloned-data-folder-hid-its-twin.md) | A node on a copy of another's data folder hid its twin's disk, which then filled up | 0.3.0 | fixed |
 | [a-copied-work-folder-deleted-the-originals-saves](a-copied-work-folder-deleted-the-originals-saves.md) | Ending a job in a copy of its work folder deleted the original's saves on the local disks | 0.3.0 | fixed |
 | [a-crash-just-before-a-load-failed-the-job](a-crash-just-before-a-load-failed-the-job.md) | A call to the disks that the epoch's end cancels never fails the job | 0.5.0 | fixed |

@@ -16,3 +16,4 @@
 | [the-checker-missed-a-drain-of-all-nodes](the-checker-missed-a-drain-of-all-nodes.md) | The fault tests never checked that a drain of all nodes saves its last iteration | 0.4.0 | fixed |
 | [the-scale-benchmark-counted-numpy](the-scale-benchmark-counted-numpy.md) | An idle cache node seemed to take 67 MB, because the benchmark forked it with NumPy loaded | 0.4.0 | fixed |
 | [two-seeds-of-the-campaign-failed-once](two-seeds-of-the-campaign-failed-once.md) | Seeds 129 and 411 of the fault campaign failed once before 0.5.0, left no record, and have not failed again | 0.6.0 | open |
+| [waits-for-a-save-met-the-data-terms](waits-for-a-save-met-the-data-terms.md) | Tests that waited for a save went on at the data term's | 0.7.0 | fixed |

@@ -35,7 +35,7 @@ SMALL_DISK = """
 import shutil
 from nearhit.state.packs import KEPT_FREE
 usage = shutil.disk_usage
-shutil.disk_usage = lambda path: usage(path)._replace(free=(3 << 20) + 2 * KEPT_FREE)
+shutil.disk_usage = lambda path: usage(path)._replace(free=(3 << 20) + 4 * KEPT_FREE)
 """
 
 
@@ -88,7 +88,7 @@ def started(*words, **variables):
 
 def has_a_save(folder):
     return any(Path(folder).glob("nodes/*")) and any(
-        record.saved for record in list_jobs(Cluster.open(folder).registry).values()
+        record.saved_iteration for record in list_jobs(Cluster.open(folder).registry).values()
     )
 
 

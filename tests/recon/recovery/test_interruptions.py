@@ -20,7 +20,7 @@ from nearhit.jobs.records import JobRecords
 from nearhit.jobs.team import Team
 from nearhit.scans.volumes.writing import open_volume
 from nearhit.state.ledger import list_jobs
-from tests.recon.interrupted import finish, first_save, record_in
+from tests.recon.interrupted import finish, first_save, first_save_of_the_state, record_in
 from tests.recon.jobs import TILT, command, distance, read, start_recon, wait_for
 
 LONG = ("--no-cache", "--iterations", 400, "--save-every", 20)
@@ -46,7 +46,7 @@ def test_a_private_job_resumes_on_other_nodes(scan, tmp_path, uninterrupted, num
     out, work, report = tmp_path / "v.h5", tmp_path / "v.h5.work", tmp_path / "run.json"
     with gate.shut(200):
         process = start_recon(scan, out, *LONG, "--nodes", 4)
-        first_save(work)
+        first_save_of_the_state(work)
         family = psutil.Process(process.pid).children(recursive=True)
         process.send_signal(number)
         process.communicate(timeout=100)
@@ -73,7 +73,7 @@ def test_a_job_outlives_its_command_and_its_leader(scan, tmp_path, standing, uni
     words = (scan, tmp_path / "v.h5", *LONG, "--cluster", standing, "--report", tmp_path / "r.json")
     with gate.shut(200):
         process = start_recon(*words)
-        saved = first_save(standing)
+        saved = first_save_of_the_state(standing)
         process.kill()
         process.communicate()
         os.kill(Cluster.open(standing).members()[0].pids.agent, signal.SIGKILL)
@@ -189,7 +189,7 @@ def test_every_attached_command_gets_the_report(scan, tmp_path, standing, gate, 
     words = (scan, tmp_path / "v.h5", *LONG, "--cluster", standing)
     with gate.shut(200):
         first = start_recon(*words)
-        first_save(standing)
+        first_save_of_the_state(standing)
         first.send_signal(signal.SIGSTOP)
         try:
             finish(attach(standing, gate, when, *words))
@@ -204,7 +204,7 @@ def test_the_latest_command_says_how_the_parts_are_labelled(scan, tmp_path, stan
     words = (scan, tmp_path / "v.h5", *LONG, "--cluster", standing, "--out-on-nodes")
     with gate.shut(200):
         process = start_recon(*words, "--pixel-size", 7)
-        first_save(standing)
+        first_save_of_the_state(standing)
         process.kill()
         process.communicate()
         finish(attach(standing, gate, when, *words, "--pixel-size", 2, "--overwrite"))
@@ -223,7 +223,7 @@ def test_the_latest_command_says_how_the_volume_is_written(
     words = (scan, tmp_path / "v.h5", *LONG, "--cluster", standing)
     with gate.shut(200):
         process = start_recon(*words, *earlier)
-        first_save(standing)
+        first_save_of_the_state(standing)
         process.kill()
         process.communicate()
         finish(attach(standing, gate, when, *words, "--pixel-size", 2, "--overwrite"))
@@ -269,7 +269,7 @@ def test_after_sigterm_a_job_resumes_without_its_machines_disks(
     launcher = ["env", f"NEARHIT_DATA_DIR={scratch}", "PMI_SIZE=2"]
     with gate.shut(200):
         ranks = [start_recon(scan, out, *LONG, before=[*launcher, f"PMI_RANK={n}"]) for n in (0, 1)]
-        first_save(work)
+        first_save_of_the_state(work)
         for rank in ranks:
             rank.terminate()
         assert "saved; run the command again" in ranks[0].communicate(timeout=100)[0]

@@ -138,7 +138,10 @@ def test_a_job_waits_for_nodes_that_return_one_by_one(scan, tmp_path, monkeypatc
     with nodes_with(tmp_path, dict.fromkeys("abc", "600M")) as (cluster, _):
         words = "--iterations", 20, "--save-every", 10, "--cluster", cluster.spec
         with start_recon(scan, tmp_path / "v.h5", *words) as recon:
-            wait_for(lambda: any(r.saved for r in list_jobs(cluster.registry).values()), "a save")
+            wait_for(
+                lambda: any(r.saved_iteration for r in list_jobs(cluster.registry).values()),
+                "a save",
+            )
             recon.kill()
         local.down(cluster.spec)
     go.touch()

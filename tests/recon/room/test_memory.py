@@ -68,7 +68,7 @@ def test_the_least_memory_gives_the_same_volumes(
     exact = solve(tmp_path, "exact.h5", no_cache=True, **job)
     tight = job | {"memory": needs.least_memory, "save_every": 2}
     limited = solve(tmp_path, "limited.h5", no_cache=True, **tight)
-    assert len(limited.saved) >= 2
+    assert len(limited.saved) >= 3
     for volume, expected in zip(limited.volumes, exact.volumes, strict=True):
         assert distance(read(volume), read(expected)) < 1e-5
 

@@ -252,7 +252,7 @@ def test_a_failed_job_keeps_two_copies_as_its_holders_are_lost(up, scan, tmp_pat
     words = ("--iterations", 10_000, "--no-cache", "--nodes", 2, "--save-every", 50)
     job = submit_and_leave(cluster, scan, tmp_path / "v.h5", *words)
     ledger = Ledger(cluster.registry, job)
-    wait_for(lambda: ledger.read().saved, "a save")
+    wait_for(lambda: ledger.read().saved_iteration, "a save")
     record = ledger.set_status(None, "failed", "by the test")
     Queue(cluster).advance()
     nodes = cluster.members()

@@ -41,7 +41,7 @@ def test_nodes_share_a_saves_files_and_one_can_lose_them(one_copy, tmp_path, mon
     def interrupt(progress):
         if "share the files" in progress.notice:
             assert progress.saved_iteration is None
-            if any(tmp_path.glob("v.h5.work/nodes/*/state/*/*.receipt")):
+            if any(tmp_path.glob("v.h5.work/nodes/*/state/*/*-10.receipt")):
                 raise KeyboardInterrupt
 
     def solve(name, **more):

@@ -7,6 +7,7 @@ import logging
 import math
 import threading
 import time
+import weakref
 from collections.abc import Callable, Iterator
 from concurrent.futures import Executor
 from contextlib import contextmanager, suppress
@@ -147,7 +148,8 @@ class Saving:
         mesh.control.on_message(
             _BECAUSE, lambda _, __, text: self._note_delay(bytes(text).decode())
         )
-        saver.on_late_commit = lambda late: self._note_commit(late, late.iteration, late.tiles)
+        this = weakref.proxy(self)  # a cycle would keep the arrays until the collector runs
+        saver.on_late_commit = lambda late: this._note_commit(late, late.iteration, late.tiles)
         if mesh.rank == 0 and not saver.record.saved and saver.record.epoch > 1:
             self._in_background(partial(saver.clear_away, 0, None))
 
