@@ -58,7 +58,7 @@ the `release` that first held the entry and, if something has taken its place, `
 | [Bugs of finding and checking the geometry](bugs/geometry/README.md) | 37 |
 | [Bugs of the solver and its memory](bugs/solver/README.md) | 43 |
 | [Bugs of upgrades](bugs/upgrades/README.md) | 21 |
-| [Bugs of the tests](bugs/tests/README.md) | 15 |
+| [Bugs of the tests](bugs/tests/README.md) | 16 |
 
 ## Open bugs
 

@@ -5,6 +5,7 @@
 | [a-floor-on-hits-hung-on-one-seed](a-floor-on-hits-hung-on-one-seed.md) | A test's floor lay at the median over the keys' seeds | 0.5.0 | fixed |
 | [a-guest-may-give-way](a-guest-may-give-way.md) | A test of eight jobs allowed no recovery, though a guest may give way | 0.7.0 | fixed |
 | [a-test-waits-for-a-fetch-that-is-not-repeated](a-test-waits-for-a-fetch-that-is-not-repeated.md) | Under load, a test of fetching ahead could wait for one result until it failed. | 0.5.0 | fixed |
+| [an-encrypting-node-had-no-slack](an-encrypting-node-had-no-slack.md) | A node that encrypts could exceed its least memory by chance | 0.7.0 | fixed |
 | [fault-checks-that-had-gone-slack](fault-checks-that-had-gone-slack.md) | Seven checks of the fault tests had been weakened by changes that they had to follow, and are strict again | 0.4.0 | fixed |
 | [fault-tests-skip-the-gates](fault-tests-skip-the-gates.md) | The fault tests ran only unchecked lookups, and the cost rule's tests had been eased. | 0.3.0 | fixed |
 | [faults-struck-before-the-first-hit](faults-struck-before-the-first-hit.md) | Faults that damage a solve's entries wait for its first hit | 0.5.0 | fixed |

@@ -34,7 +34,7 @@ from nearhit.state.packs import KEPT_FREE, PAGE, most_parity_bytes
 
 _PROCESSES = 150 << 20
 """The agent, the cache process, and a worker with its small buffers but no arrays."""
-ENCRYPTION = 27 << 20
+ENCRYPTION = 35 << 20
 """The cipher's library and buffers in those three, if the node can be called from elsewhere."""
 _STRIPE_LIBRARIES = 250 << 20
 _MARGIN_LIBRARIES = 40 << 20
